@@ -68,3 +68,19 @@ A minimal FUSE server on Linux 7.3 moved a directory that contained a `tmpfs` mo
 | Two replicas are rolled back while a third is absent | Three faults, so durability is not promised. An error is promised instead of old data, and is due wherever a surviving disk shows the rollback. If whole machines are rolled back, the state equals a power cut with one lost server, in which the cluster must work. That case needs the stated assumption that `fsync` is durable. |
 | libdcfs aborts on an exhausted heap | A client's crash. It loses only unsynced writes. |
 | A `fork` of over 17 s, or over 3 s with a failover, loses locks and unsynced writes | No wrong answer, because the client gets `EIO`. The first is a paused client. In the second, one tolerated server fault causes the error, so it remains a known issue. |
+
+## Second check: pages, sizes and leases
+
+Another model, which had written none of the proofs above, checked these in the source of 6.12.124 against the mount of 0.3.0.
+
+| Claim | Verdict |
+| --- | --- |
+| A read into a mapping loses bytes in a recall | **Confirmed.** `invalidate_complete_folio2` tests only the dirty bit. The mount sees the write-back, but `fuse_get_user_pages` pins before any request, so it cannot tell which one to fail. |
+| The same when the file is mapped again | **Confirmed** for `direct_io` descriptors: `fuse_file_mmap` drops all pages. Without that flag, `fuse_perform_write` would put bytes into the page cache before the mount has their lease or an append's offset. |
+| The same when attributes are read | **Refuted**, and [fixed](bugs/read-into-mapping-loses-bytes.md) without a change of the connection's flags. |
+| A cached read returns padding | **Narrower.** Each `read` announces its thread with `GETATTR`, so [a raise can wait for it](padded-pages.md). A splice of cached pages sends nothing. |
+| The size stays old during a write | **Narrower.** `fuse_write_update_attr` can set the old end once more, but the mount can lower it again, and withhold the last page until then. |
+| The size stays old during a truncation | **Confirmed** for `FIONREAD`. `FUSE_I_SIZE_UNSTABLE` discards all other replies, so of two mounts that shrink a file at once, one must return first. The only error would fail an ordinary concurrent `O_TRUNC`. |
+| A mount that can read no descriptor cannot lower a size | **Refuted** while it has a path: `fuse_iget` applies the attributes of any lookup. |
+| A process that has lost a lock stores to a page that another has loaded | **Confirmed.** `fuse_page_mkwrite` sends nothing and cannot fail, and a write-back names no process. An error is possible only for all processes that map the file: it would discard the stores of those that have lost nothing, whether or not the holder has stored. |
+| A write-back breaks an `F_SETLEASE` lease | Not checked in the source, and no wrong answer. The alternative, dropping the pages, can lose pinned ones. |

@@ -148,6 +148,15 @@ Task<> CachedPages::invalidate(InodeId inode, Range range) {
   co_await wait_for_invalidations(inode);
 }
 
+Task<bool> CachedPages::try_write_back(InodeId inode) {
+  const Future<bool> is_written;
+  std::shared_ptr<void> fail_if_cancelled(nullptr, [is_written](void*) { is_written.set(false); });
+  tasks_.spawn([this, inode, is_written, guard = std::move(fail_if_cancelled)]() -> Task<> {
+    is_written.set(co_await kernel_->try_write_back_pages(inode));
+  });
+  co_return co_await is_written.wait();
+}
+
 void CachedPages::invalidate_shard(ShardId shard, LeaseKind lease) {
   for (const auto& [inode, file] : list_files(shard)) start_invalidation(inode, kWholeFile, lease);
   last_shard_invalidation_ids_[shard] = last_invalidation_id_;

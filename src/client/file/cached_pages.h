@@ -34,6 +34,7 @@ class CachedPages {
 
     // Call it while the lease is valid, before reading the data.
     void begin_attempt(LeaseKind lease);
+    bool is_outdated() const { return !lease_; }
     // Records the pages as cached. Returns false, for another attempt, if the data may be outdated.
     bool try_finish();
 
@@ -74,6 +75,8 @@ class CachedPages {
   void start_invalidation(InodeId inode, Range range, LeaseKind lease);
   // Waits for the invalidations that have started so far, with their write-backs.
   Task<> wait_for_invalidations(InodeId inode);
+  // KernelCache::try_write_back_pages(). Also returns false if set_kernel() ends the call.
+  Task<bool> try_write_back(InodeId inode);
   // Drops all pages in `range`.
   Task<> invalidate(InodeId inode, Range range);
   // Starts to drop the pages of all files of the shard that were read under `lease`.

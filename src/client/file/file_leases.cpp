@@ -49,6 +49,8 @@ Task<Status> wait_until_writable(OpenFile& file, Range range, LeasePurpose purpo
       co_await file.holds.wait_for_existing(is_conflicting);
     } else if (!file.leases.covers(range)) {
       DCFS_CO_RETURN_IF_ERROR(co_await acquire_lease(file, range, purpose, start_time));
+    } else if (purpose == LeasePurpose::kWriting && file.leases.needs_execution_check()) {
+      DCFS_CO_RETURN_IF_ERROR(co_await file.leases.check_not_executed(kOperationTimeout));
     } else {
       file.leases.record_use(range);
       co_return Status();
@@ -94,8 +96,10 @@ Task<> release_recalled_leases(OpenFile& file, proto::Recall recall) {
     co_await file.pages.wait_for_invalidations(file.inode);
   } else if (file.pipeline.has_committed_holes() && !file.get_possibly_dirty_pages().is_empty()) {
     // Another client reads the attributes. If the block count omitted stores, programs would skip them as holes.
-    co_await sleep_until(file.last_page_read_time + kMinPageTenure);
-    file.pages.start_invalidation(file.inode, kWholeFile, LeaseKind::kWrite);
+    if (!co_await file.pages.try_write_back(file.inode)) {
+      co_await sleep_until(file.last_page_read_time + kMinPageTenure);
+      file.pages.start_invalidation(file.inode, kWholeFile, LeaseKind::kWrite);
+    }
     co_await file.pages.wait_for_invalidations(file.inode);
   }
   // Writes that are lost no longer need the lease, and the pipeline has reported them to the handles.

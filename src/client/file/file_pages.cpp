@@ -26,6 +26,25 @@ Task<Result<LeaseKind>> lease_and_hold_pages(OpenFile& file, RangeHold& hold, Ra
   co_return LeaseKind::kWrite;
 }
 
+// The kernel pads a short reply with zeros up to its cached size, and zeroes the bytes of a reply beyond that size. So
+// the size must match the `length` bytes that were read of `range`. Returns false if the read needs another attempt.
+Task<Result<bool>> adjust_kernel_size(OpenFile& file, const CachedPages::Read& read, RangeHold& hold, Range range,
+                                      uint64_t length, LeaseKind lease) {
+  KernelCache& kernel = *file.pages.get_kernel();
+  bool needs_exact_size = length < range.get_length();
+  if (needs_exact_size) {
+    if (kernel.may_have_larger_size(file.inode)) hold.release();
+    DCFS_CO_ASSIGN_OR_RETURN(needs_exact_size, co_await kernel.lower_size(file.inode, range, range.begin + length));
+  }
+  if (read.is_outdated()) co_return false;
+  if (length > 0) {
+    file.size_watch.observe_size({file.size_watch.get_known_size().truncation_count, range.begin + length});
+    co_await kernel.raise_size(file.inode, range.begin + length,
+                               lease == LeaseKind::kWrite && kernel.can_dirty_pages());
+  }
+  co_return !needs_exact_size || !kernel.may_have_larger_size(file.inode);
+}
+
 // The kernel repeats no write-back, so an outage must not fail it. It then goes without space credit.
 Task<Result<WriteReservation>> reserve_for_write_back(OpenFile& file, uint64_t length) {
   if (file.session.is_valid()) {
@@ -67,20 +86,22 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
     // A writer can outdate each attempt that needs further extents. Under the write lease, they wait for no other
     // client.
     needs_write_lease |= !hold.is_active();
-    // The kernel pads a short reply with zeros up to its cached size, which can be from before a truncation.
-    if (get_total_size(data) < range.get_length()) co_await file.pages.get_kernel()->update_size(file.inode);
-    if (!read.try_finish()) continue;
-    if (const uint64_t length = get_total_size(data); length > 0) {
-      file.size_watch.observe_size({file.size_watch.get_known_size().truncation_count, range.begin + length});
-    }
+    DCFS_CO_ASSIGN_OR_RETURN(const bool is_size_ready,
+                             co_await adjust_kernel_size(file, read, hold, range, get_total_size(data), lease));
+    if (!is_size_ready || !read.try_finish()) continue;
     file.last_page_read_time = get_time();
     co_return data;
   }
 }
 
-// A recall waits for this, so it waits for no lease, hold or renewal. The commit fails if the lease was revoked.
+// A recall waits for this, so it waits for no lease or hold, and for the shard only if another client has run the file.
+// The commit fails if the lease was revoked.
 Task<Status> write_back_pages(OpenFile& file, uint64_t offset, Buffer data) {
   Result<WriteReservation> reservation = co_await reserve_for_write_back(file, data.size());
+  if (reservation.is_ok() && file.leases.needs_execution_check()) {
+    if (Status status = co_await file.leases.check_not_executed(timeouts::kSessionTerm); !status.is_ok())
+      reservation = std::move(status);
+  }
   if (!file.pages.get_writable_pages(file.inode).covers({offset, offset + data.size()})) {
     reservation = make_error(ErrorCode::kIoError,
                              "the stores to {} mapped bytes at offset {} of inode {} were lost with their lease",

@@ -119,13 +119,14 @@ Task<Result<proto::Attributes>> MetadataClient::watch_executable(InodeId inode) 
   return read_attributes(std::move(request), kOperationTimeout);
 }
 
-Task<Status> MetadataClient::check_not_executed(InodeId inode) {
+Task<Status> MetadataClient::check_not_executed(InodeId inode, Duration timeout) {
   proto::GetAttributes::Request request;
   request.set_inode_id(inode);
   request.set_ignores_buffered_writes(true);
   request.set_checks_execution(true);
   const MetadataCache::Request pending(cache_, inode);
-  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await pending.get_session().query<proto::GetAttributes>(request));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response,
+                           co_await pending.get_session().query<proto::GetAttributes>(request, timeout));
   cache_.insert(pending, response.inode());
   co_return Status();
 }
@@ -342,9 +343,9 @@ Task<Result<MetadataClient::ChangedInode>> MetadataClient::set_attributes(const 
 }
 
 Task<Result<proto::AcquireWriteLease::Response>> MetadataClient::acquire_write_lease(InodeId inode, Range range,
-                                                                                     LeasePurpose purpose) {
+                                                                                     bool checks_execution) {
   proto::AcquireWriteLease::Request request;
-  request.set_checks_execution(purpose == LeasePurpose::kWriting);
+  request.set_checks_execution(checks_execution);
   request.set_inode_id(inode);
   *request.mutable_range() = range.to_proto();
   const MetadataCache::Request pending(cache_, inode);

@@ -6,9 +6,6 @@
 
 namespace dcfs::client {
 
-// Some reads need a write lease too.
-enum class LeasePurpose : uint8_t { kWriting, kReading };
-
 // The committed state of a file range at one version.
 struct ExtentSnapshot {
   uint64_t file_size = 0;
@@ -46,7 +43,7 @@ class MetadataClient {
   // The same for a file that this client runs as a program.
   Task<Result<proto::Attributes>> watch_executable(InodeId inode);
   // Returns kExecutableBusy if another client does.
-  Task<Status> check_not_executed(InodeId inode);
+  Task<Status> check_not_executed(InodeId inode, Duration timeout = kOperationTimeout);
   // See proto::GetExtents for `needs_read_lease`.
   Task<Result<ExtentSnapshot>> get_extents(InodeId inode, Range range, bool needs_read_lease = false);
   std::optional<ExtentSnapshot> find_cached_extents(InodeId inode, Range range);
@@ -62,7 +59,7 @@ class MetadataClient {
   Task<Result<ChangedInode>> set_attributes(const proto::SetAttributes::Request& request, MutationGuard guard);
 
   Task<Result<proto::AcquireWriteLease::Response>> acquire_write_lease(InodeId inode, Range range,
-                                                                       LeasePurpose purpose);
+                                                                       bool checks_execution);
   // Releases the write leases up to `order`, which must have no uncommitted writes, soon and together with those of
   // other files. Returns false, and does nothing, if that could release the read lease too.
   bool try_queue_release(InodeId inode, const proto::LeaseOrder& order);

@@ -157,7 +157,9 @@ class StateSerializer : public StateArchive<StateSerializer> {
              watch.watcher_report_count_, watch.outdated_report_count_);
   }
   void transfer_record(FileSize& size) { transfer(size.truncation_count, size.size); }
-  void transfer_record(WriteLeases& leases) { transfer(leases.ranges_, leases.latest_grant_); }
+  void transfer_record(WriteLeases& leases) {
+    transfer(leases.ranges_, leases.latest_grant_, leases.read_only_grant_count_, leases.checked_grant_count_);
+  }
   void transfer_record(WritePipeline& pipeline) {
     transfer(pipeline.committed_version_, pipeline.committed_size_, pipeline.has_committed_holes_,
              pipeline.committed_change_time_ns_, pipeline.last_own_change_.version, pipeline.last_own_change_.term);

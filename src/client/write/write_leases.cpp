@@ -25,7 +25,11 @@ Task<Result<proto::AcquireWriteLease::Response>> WriteLeases::acquire(Range rang
   });
   const uint64_t incarnation = session_.get_incarnation();
   const uint64_t fencing_count = session_.get_fencing_count();
-  const auto grant = co_await metadata_.acquire_write_lease(inode_, range, purpose);
+  auto grant = co_await metadata_.acquire_write_lease(inode_, range, /*checks_execution=*/true);
+  if (grant.get_code() == ErrorCode::kExecutableBusy && purpose == LeasePurpose::kReading) {
+    grant = co_await metadata_.acquire_write_lease(inode_, range, /*checks_execution=*/false);
+    ++read_only_grant_count_;
+  }
   if (incarnation != session_.get_incarnation()) co_return proto::AcquireWriteLease::Response();
   DCFS_CO_RETURN_IF_ERROR(grant);
   if (fencing_count != session_.get_fencing_count()) co_return grant;
@@ -35,6 +39,13 @@ Task<Result<proto::AcquireWriteLease::Response>> WriteLeases::acquire(Range rang
       ranges_.remove(Range::from_proto(release.write_range()));
   }
   co_return grant;
+}
+
+Task<Status> WriteLeases::check_not_executed(Duration timeout) {
+  const uint64_t grant_count = read_only_grant_count_;
+  DCFS_CO_RETURN_IF_ERROR(co_await metadata_.check_not_executed(inode_, timeout));
+  checked_grant_count_ = std::max(checked_grant_count_, grant_count);
+  co_return Status();
 }
 
 void WriteLeases::add_grant(Range range, const proto::LeaseOrder& order) {

@@ -8,6 +8,9 @@
 
 namespace dcfs::client {
 
+// Some reads need a write lease too.
+enum class LeasePurpose : uint8_t { kWriting, kReading };
+
 // The byte ranges of one file in which this client may buffer new writes. The shard may count more as ours, never less.
 class WriteLeases {
  public:
@@ -23,6 +26,11 @@ class WriteLeases {
   // Asks for `range`. A recall or a fencing may have overtaken the
   // grant, so the caller tests covers() again.
   Task<Result<proto::AcquireWriteLease::Response>> acquire(Range range, LeasePurpose purpose);
+  // True if a lease was granted for reading while another client ran the file as a program. The leases then permit no
+  // change until check_not_executed() succeeds.
+  bool needs_execution_check() const { return checked_grant_count_ < read_only_grant_count_; }
+  // Returns kExecutableBusy if another client still runs the file.
+  Task<Status> check_not_executed(Duration timeout);
   void add_grant(Range range, const proto::LeaseOrder& order);
   // Tells where a writer is active, so that recalls of the bytes before `range` leave it alone.
   void record_use(Range range);
@@ -58,6 +66,8 @@ class WriteLeases {
   std::optional<proto::LeaseOrder> latest_grant_;
   std::list<Acquisition> acquisitions_;
   std::vector<Range> releasing_ranges_;
+  uint64_t read_only_grant_count_ = 0;
+  uint64_t checked_grant_count_ = 0;  // `read_only_grant_count_` at the start of the latest successful check.
   Condition changed_;
 };
 

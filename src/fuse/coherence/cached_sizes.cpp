@@ -2,27 +2,43 @@
 
 #include <sys/stat.h>
 
+#include "common/inode_number.h"
+#include "common/scope_exit.h"
+#include "common/timeouts.h"
 #include "fuse/coherence/call_end_detector.h"
 
 namespace dcfs::fuse {
 namespace {
 
-// The kernel discards the replies that would lower a size during a write or truncation through this mount. Those may
-// wait for the client that waits for the lowering, so further attempts run in the background.
+// The kernel discards the replies that would lower a size during a resizing request through this mount. That request
+// may wait for the client that waits for the lowering, so further attempts then run in the background.
 constexpr int kAwaitedLoweringAttemptCount = 8;
 constexpr Duration kLoweringRetryDelay = 5ms;
+constexpr Duration kThreadCheckInterval = 1ms;
 // A thread that exits after its reply leaves its entry behind.
 constexpr size_t kMaxRepliedThreadCount = 65536;
+constexpr size_t kWritePruningInterval = 1024;
 
-// `threads` has those that have sent no request since their reply.
-Task<> wait_until_reply_applied(pid_t thread, const std::set<pid_t>& threads) {
-  if (has_applied_reply(thread)) co_return;
-  CallEndDetector detector({.thread_id = static_cast<uint64_t>(thread), .get_thread_status = get_thread_status}, 0);
-  do {
-    co_await detector.wait_for_check();
-  } while (threads.contains(thread) && !has_applied_reply(thread) &&
-           !detector.check_call_ended(/*are_requests_delayed=*/false));
+// From a reply until it has updated the size and the page cache, the thread waits for nothing but pages.
+bool has_dropped_pages(pid_t thread) {
+  const auto is_runnable = [thread] { return get_thread_status(thread).state == ThreadStatus::State::kRunnable; };
+  return !is_runnable() && !is_waiting_for_page(thread) && !is_runnable();
 }
+
+// Empties `threads`, which has those that have sent no request since their reply.
+Task<> wait_until_replies_applied(std::set<pid_t>& threads, std::function<bool(pid_t)> is_applied) {
+  while (!threads.empty()) {
+    const pid_t thread = *threads.begin();
+    CallEndDetector detector({.thread_id = static_cast<uint64_t>(thread), .get_thread_status = get_thread_status}, 0);
+    while (threads.contains(thread) && !is_applied(thread) &&
+           !detector.check_call_ended(/*are_requests_delayed=*/false))
+      co_await sleep_for(kThreadCheckInterval);
+    threads.erase(thread);
+  }
+}
+
+// The reply has woken the thread, which does not sleep again before it has set the kernel's size.
+bool has_applied_size(pid_t thread) { return get_thread_status(thread).state != ThreadStatus::State::kRunnable; }
 
 }  // namespace
 
@@ -42,24 +58,56 @@ Task<> CachedSizes::update(InodeId inode) {
   if (!file) co_return;
   const Semaphore::Permit lock = co_await file->update_mutex.acquire();
   co_await raise(inode);
-  if (const auto size = get_size(inode); size && file->max_size > *size) {
-    file->max_size = *size;
-    file->may_exceed_max_size = true;
-    file->add_possible_size(*size);
-    const Future<bool> may_proceed;
-    lowering_tasks_.spawn(lower_size(inode, file, may_proceed));
-    co_await may_proceed.wait();
-  }
+  start_lowering(inode, file);
+  if (file->may_proceed) co_await file->may_proceed->wait();
+}
+
+void CachedSizes::start_lowering(InodeId inode, const std::shared_ptr<File>& file) {
+  const std::optional<uint64_t> size = get_size(inode);
+  if (!size || file->max_size <= *size) return;
+  record_shrink(inode, file);
+  file->max_size = *size;
+  file->may_exceed_max_size = true;
+  file->add_possible_size(*size);
+  std::erase_if(file->last_writes, [&](const auto& write) {
+    if (write.second.end <= *size) return false;
+    size_tasks_.spawn(lower_after_write(inode, file, file->late_writes.insert(write)));
+    return true;
+  });
+  ++file->running_lowering_count;
+  size_tasks_.spawn(lower_size(inode, file, file->may_proceed.emplace()));
+}
+
+Task<> CachedSizes::lower_after_write(InodeId inode, std::shared_ptr<File> file, LateWrites::iterator write) {
+  std::set<pid_t> threads{write->first};
+  const bool has_finished = has_dropped_pages(write->first);
+  // A thread that waits for a page outside the range is in its next call.
+  co_await wait_until_replies_applied(threads, [&file, range = write->second.expand_to_blocks()](pid_t thread) {
+    const bool is_being_read =
+        std::ranges::any_of(file->page_reads, [range](const PageRead& read) { return read.range.overlaps(range); });
+    return is_being_read ? has_dropped_pages(thread) : has_applied_size(thread);
+  });
+  if (!has_finished) file->max_size = std::max(file->max_size, write->second.end);
+  file->late_writes.erase(write);
+  start_lowering(inode, file);
 }
 
 Task<std::optional<uint64_t>> CachedSizes::raise(InodeId inode, bool precedes_reply) {
   const std::shared_ptr<File> file = find_file(inode);
   if (!file) co_return std::nullopt;
   const Semaphore::Permit lock = co_await file->notification_mutex.acquire();
-  while (file->min_size < get_size(inode) && !file->replied_threads.empty()) {
-    const pid_t thread = *file->replied_threads.begin();
-    co_await wait_until_reply_applied(thread, file->replied_threads);
-    file->replied_threads.erase(thread);
+  while (file->min_size < get_size(inode)) {
+    co_await drop_zeroed_pages(inode, *file);
+    if (file->padded_pages.has_padding_below(get_size(inode).value_or(0)))
+      co_await file->padded_pages.wait_for_readers();
+    std::erase_if(file->replied_threads, has_applied_reply);
+    std::erase_if(file->lowering_threads, has_dropped_pages);
+    if (file->replied_threads.empty() && file->lowering_threads.empty()) break;
+    file->is_raise_waiting_for_threads = true;
+    const client::ScopeExit end_wait([&file] { file->is_raise_waiting_for_threads = false; });
+    file->raise_progressed.notify_all();
+    co_await wait_until_replies_applied(file->replied_threads, has_applied_reply);
+    co_await wait_until_replies_applied(file->lowering_threads, has_dropped_pages);
   }
   const std::optional<uint64_t> size = get_size(inode);
   update_epoch(inode, *file);
@@ -68,24 +116,69 @@ Task<std::optional<uint64_t>> CachedSizes::raise(InodeId inode, bool precedes_re
     // The bounds change first, so that the replies during the notification widen them again.
     if (!keeps_replies) file->min_size = *size;
     file->add_possible_size(*size);
+    const Semaphore::Permit store_lock = co_await file->store_mutex.acquire();
     co_await notifier_.raise_size(inode, *size, keeps_replies);
   }
   start_pruning_append_offsets(inode, file);
   co_return size;
 }
 
+Task<> CachedSizes::raise_for_pages(InodeId inode, uint64_t end, bool is_writable) {
+  const std::shared_ptr<File> file = files_.at(inode);
+  if (is_writable) {
+    file->lowering_threads.clear();  // PageTruncations keeps their zeros out of the write-backs.
+    co_await raise(inode);
+    co_return;
+  }
+  if (file->min_size >= end && file->store_mutex.get_used_units() == 0) co_return;
+  const auto is_raised = std::make_shared<bool>(false);
+  size_tasks_.spawn([this, inode, file, is_raised]() -> Task<> {
+    co_await raise(inode);
+    *is_raised = true;
+    file->raise_progressed.notify_all();
+  });
+  while (!*is_raised && !file->is_raise_waiting_for_threads) co_await file->raise_progressed.wait();
+  if (*is_raised) co_return;
+  file->zeroed_offset = std::min(file->zeroed_offset.value_or(UINT64_MAX), file->min_size);
+  ++file->zeroed_reply_count;
+  file->padded_pages.record_padding(file->min_size);
+}
+
+Task<> CachedSizes::drop_zeroed_pages(InodeId inode, File& file) {
+  if (!file.zeroed_offset) co_return;
+  const uint64_t reply_count = file.zeroed_reply_count;
+  Task<> invalidation = file_system_.invalidate_pages(inode, *file.zeroed_offset, kMaxFileSize - *file.zeroed_offset);
+  // It would wait for write-backs too, and a truncation that blocks those may wait for the caller.
+  if (file_system_.has_writable_pages(inode) || file_system_.is_waiting_for_write_backs(inode)) {
+    size_tasks_.spawn(std::move(invalidation));
+  } else {
+    co_await invalidation;
+  }
+  if (reply_count == file.zeroed_reply_count) file.zeroed_offset.reset();
+}
+
+Task<> CachedSizes::wait_for_late_sizes(File& file) {
+  std::set<pid_t> threads = file.replied_threads;
+  for (const auto& [thread, range] : file.late_writes) threads.insert(thread);
+  co_await wait_until_replies_applied(threads, has_applied_size);
+  co_await file.store_mutex.acquire();
+}
+
 Task<> CachedSizes::lower_size(InodeId inode, std::shared_ptr<File> file, Future<bool> may_proceed) {
   const uint64_t lowering_count = ++file->lowering_count;
-  ++file->running_lowering_count;
+  const TimePoint deadline = get_time() + timeouts::kRecallProgressTimeout;
+  co_await wait_for_late_sizes(*file);
   std::shared_ptr<void> delay;
-  for (int attempt = 1; lowering_count == file->lowering_count; ++attempt) {
+  for (int attempt = 1; lowering_count == file->lowering_count || !may_proceed.is_ready(); ++attempt) {
     if (co_await notifier_.try_lower_size(inode, file->max_size)) break;
     if (attempt == 1) delay = notifier_.get_read_reply_delays().begin_delay(inode);
     ++file->lowering_attempt_count;
     file->lowering_attempt_ended.notify_all();
     if (attempt < kAwaitedLoweringAttemptCount) continue;
-    delay.reset();
-    may_proceed.set(true);
+    if (file->resizing_request_count > 0 || file->is_resizing_thread_blocked() || get_time() >= deadline) {
+      delay.reset();
+      may_proceed.set(true);
+    }
     co_await sleep_for(kLoweringRetryDelay);
   }
   delay.reset();
@@ -108,19 +201,151 @@ Task<> CachedSizes::wait_for_lowering(InodeId inode) {
   }
 }
 
+bool CachedSizes::may_be_larger(InodeId inode) const {
+  const std::shared_ptr<File> file = find_file(inode);
+  return file && (file->running_lowering_count + file->pending_lowering_count > 0 || file->shrinking_thread != 0 ||
+                  !file->late_writes.empty() || file->max_size > get_size(inode).value_or(UINT64_MAX));
+}
+
+// After a failed read-ahead, the kernel unlocks the pages and sends another read for the one that it needs.
+Task<Result<bool>> CachedSizes::lower_for_pages(InodeId inode, Range range, uint64_t data_end) {
+  if (!may_be_larger(inode)) co_return true;
+  const std::shared_ptr<File> file = files_.at(inode);
+  if (const pid_t thread = std::exchange(file->shrinking_thread, 0)) {
+    const std::shared_ptr<void> pending_lowering = record_pending_lowering(file);
+    std::set<pid_t> threads{thread};
+    co_await wait_until_replies_applied(threads, has_applied_size);
+  }
+  start_lowering(inode, file);
+  const std::shared_ptr<void> delay = notifier_.get_read_reply_delays().begin_delay(inode);
+  const TimePoint deadline = get_time() + timeouts::kNoProgressTimeout;
+  bool is_write_blocked = false;
+  uint64_t unblocked_attempt_count = file->lowering_attempt_count;
+  while (file->lowering_attempt_count < unblocked_attempt_count + kAwaitedLoweringAttemptCount &&
+         get_time() < deadline) {
+    if (file->running_lowering_count + file->pending_lowering_count == 0) {
+      if (file->late_writes.empty() || file->max_size > get_size(inode)) co_return true;
+      const auto blocked_write = std::ranges::find_if(file->late_writes, [&](const auto& write) {
+        return write.second.expand_to_blocks().overlaps(range) && is_waiting_for_page(write.first);
+      });
+      const bool was_blocked = std::exchange(is_write_blocked, blocked_write != file->late_writes.end());
+      if (is_write_blocked && !was_blocked) {
+        // The thread may have raised the size, and be blocked in its next call.
+        file->max_size = std::max(file->max_size, blocked_write->second.end);
+        start_lowering(inode, file);
+      } else if (is_write_blocked) {
+        // The thread drops the pages of its range before it raises the size.
+        if (blocked_write->second.expand_to_blocks().contains(Range{data_end, range.end})) co_return false;
+        break;
+      }
+    }
+    // That request can wait for a raise, and those threads for this read.
+    if (file->resizing_request_count > 0) file->lowering_threads.clear();
+    co_await file->lowering_attempt_ended.wait_until(get_time() + kThreadCheckInterval);
+    if (!file->is_resizing_thread_blocked()) unblocked_attempt_count = file->lowering_attempt_count;
+  }
+  // An error would raise SIGBUS in a page fault, and a mapping shows the padding of its last page in any case.
+  const auto wait_site = std::make_shared<WaitSite>();
+  const pid_t thread =
+      std::ranges::find(file->page_reads, range.begin, [](const PageRead& read) { return read.range.begin; })->thread;
+  co_await notifier_.run_function([wait_site, thread] { *wait_site = get_wait_site(thread); });
+  if (*wait_site == WaitSite::kPageFault) co_return false;
+  co_return make_error(ErrorCode::kIoError, "a concurrent call keeps the kernel's size of inode {} above {} bytes",
+                       to_inode_number(inode), file->max_size);
+}
+
+std::shared_ptr<void> CachedSizes::record_pending_lowering(const std::shared_ptr<File>& file) {
+  ++file->pending_lowering_count;
+  return {nullptr, [file](void*) {
+            --file->pending_lowering_count;
+            file->lowering_attempt_ended.notify_all();
+          }};
+}
+
+std::shared_ptr<void> CachedSizes::record_resizing_request(InodeId inode, pid_t thread) {
+  const std::shared_ptr<File> file = find_file(inode);
+  if (!file) return nullptr;
+  ++file->resizing_request_count;
+  file->resizing_thread = 0;
+  return {nullptr, [file, thread](void*) {
+            --file->resizing_request_count;
+            file->resizing_thread = thread;
+          }};
+}
+
+void CachedSizes::record_shrink(InodeId inode, const std::shared_ptr<File>& file) {
+  ++file->shrink_count;
+  // A resizing request has locked the inode, so all earlier write calls have sent their requests.
+  if (file->writer_count > 0 && file->resizing_request_count == 0 && !std::exchange(file->may_get_earlier_write, true))
+    size_tasks_.spawn(wait_for_earlier_writes(inode, file));
+}
+
+Task<> CachedSizes::wait_for_earlier_writes(InodeId inode, std::shared_ptr<File> file) {
+  for (uint64_t shrink_count = 0; shrink_count != file->shrink_count && file->writer_count > 0;) {
+    while (file->running_lowering_count > 0) co_await file->lowering_attempt_ended.wait();
+    shrink_count = file->shrink_count;
+    if (!co_await notifier_.try_wait_for_write_calls(inode) && file->writer_count > 0) co_return;
+  }
+  file->may_get_earlier_write = false;
+}
+
+uint64_t CachedSizes::get_shrink_count(InodeId inode) const {
+  const File& file = *files_.at(inode);
+  const bool is_shrinking =
+      file.may_get_earlier_write || file.running_lowering_count > 0 || file.max_size > get_size(inode);
+  return is_shrinking ? 0 : file.shrink_count;
+}
+
+Task<> CachedSizes::prepare_write_reply(InodeId inode, pid_t thread, Range range, uint64_t shrink_count) {
+  const uint64_t end = range.end;
+  const std::shared_ptr<File> file = files_.at(inode);
+  for (std::optional<uint64_t> size; size != std::min(end, get_size(inode).value_or(end)) ||
+                                     !file->lowering_threads.empty() || file->zeroed_offset;) {
+    if (shrink_count < file->shrink_count) co_await raise(inode);
+    co_await wait_until_replies_applied(file->lowering_threads, has_dropped_pages);
+    size = std::min(end, get_size(inode).value_or(end));
+    // If another client has shrunk the file since the call began, the reply makes the kernel's size too large.
+    const std::shared_ptr<void> pending_lowering = *size < end ? record_pending_lowering(file) : nullptr;
+    if (*size < end) co_await file_system_.invalidate_pages(inode, *size, end - *size);
+    co_await drop_zeroed_pages(inode, *file);
+    if (file->padded_pages.has_padding_below(end)) co_await file->padded_pages.wait_for_readers();
+    std::erase_if(file->lowering_threads, has_dropped_pages);
+  }
+  if (file->last_writes.insert_or_assign(thread, range).second &&
+      file->last_writes.size() % kWritePruningInterval == 0) {
+    std::erase_if(file->last_writes,
+                  [thread](const auto& write) { return write.first != thread && has_dropped_pages(write.first); });
+  }
+  if (end <= get_size(inode).value_or(end)) co_return;
+  file->max_size = std::max(file->max_size, end);
+  // The task begins after the reply has woken `thread`.
+  size_tasks_.spawn([this, inode, file]() -> Task<> { co_return start_lowering(inode, file); });
+}
+
 Task<> CachedSizes::wait_for_notifications(InodeId inode) {
-  if (const std::shared_ptr<File> file = find_file(inode)) co_await file->notification_mutex.acquire();
+  const std::shared_ptr<File> file = find_file(inode);
+  if (!file) co_return;
+  const Semaphore::Permit lock = co_await file->notification_mutex.acquire();
+  co_await drop_zeroed_pages(inode, *file);
 }
 
 void CachedSizes::prepare_reply(proto::Attributes& attributes, pid_t thread, std::optional<uint64_t> raised_size) {
   if (!S_ISREG(attributes.mode())) return;
-  const uint64_t size =
+  uint64_t size =
       std::min(get_size(attributes.inode_id()).value_or(attributes.size()), raised_size.value_or(UINT64_MAX));
-  attributes.set_size(size);
   std::shared_ptr<File>& file = files_[attributes.inode_id()];
   if (!file) file = std::make_shared<File>(size);
+  // The reply to a lowering must not overtake a raise().
+  if (size > file->max_size && get_size(attributes.inode_id()) && is_own_thread(thread)) size = file->max_size;
+  attributes.set_size(size);
+  if (size < file->max_size) record_shrink(attributes.inode_id(), file);
   if (file->min_size != size || file->max_size != size || file->may_exceed_max_size) {
     page_truncations_.record_reply(attributes.inode_id(), thread, size);
+  }
+  if ((file->max_size > size || file->running_lowering_count > 0) && get_size(attributes.inode_id()) &&
+      !file_system_.has_writable_pages(attributes.inode_id())) {
+    file->lowering_threads.insert(thread);
+    record_replied_inode(attributes.inode_id(), thread);
   }
   file->add_possible_size(size);
 }
@@ -129,6 +354,7 @@ void CachedSizes::prepare_unconditional_reply(proto::Attributes& attributes, pid
   prepare_reply(attributes, thread);
   const std::shared_ptr<File> file = find_file(attributes.inode_id());
   if (!file) return;
+  if (file->max_size > attributes.size()) file->shrinking_thread = thread;
   file->min_size = file->max_size = attributes.size();
   // The kernel has locked the inode, so no append has begun.
   file->append_offsets.remove_below(UINT64_MAX);
@@ -144,24 +370,51 @@ void CachedSizes::record_unversioned_reply(InodeId inode, pid_t thread, bool hol
   if (holds_inode_lock) record_locking_request(inode);
   file->replied_threads.insert(thread);
   if (holds_inode_lock) file->locking_thread = thread;
+  record_replied_inode(inode, thread);
+}
+
+void CachedSizes::record_replied_inode(InodeId inode, pid_t thread) {
   if (replied_inodes_.size() == kMaxRepliedThreadCount) replied_inodes_.clear();
   replied_inodes_[thread] = inode;
 }
 
 void CachedSizes::record_locking_request(InodeId inode) {
   const std::shared_ptr<File> file = find_file(inode);
-  if (file && file->locking_thread != 0) file->replied_threads.erase(std::exchange(file->locking_thread, 0));
+  if (!file) return;
+  file->resizing_thread = 0;
+  if (file->locking_thread != 0) file->replied_threads.erase(std::exchange(file->locking_thread, 0));
 }
 
 void CachedSizes::record_request(pid_t thread) {
   page_truncations_.record_request(thread);
   const auto entry = replied_inodes_.extract(thread);
-  if (const std::shared_ptr<File> file = entry ? find_file(entry.mapped()) : nullptr)
+  if (const std::shared_ptr<File> file = entry ? find_file(entry.mapped()) : nullptr) {
     file->replied_threads.erase(thread);
+    file->lowering_threads.erase(thread);
+  }
 }
 
-void CachedSizes::record_possible_size(InodeId inode, uint64_t size) {
-  if (const std::shared_ptr<File> file = find_file(inode)) file->add_possible_size(size);
+std::shared_ptr<void> CachedSizes::record_page_request(InodeId inode, pid_t thread, Range range) {
+  const std::shared_ptr<File> file = files_.at(inode);
+  return {nullptr, [file, read = file->page_reads.insert(file->page_reads.end(), {thread, range})](void*) {
+            file->page_reads.erase(read);
+          }};
+}
+
+void CachedSizes::record_page_reply(InodeId inode, pid_t thread, Range range, uint64_t data_end) {
+  const std::shared_ptr<File> file = files_.at(inode);
+  file->padded_pages.record_reader(thread);
+  if (data_end < range.end) {
+    file->min_size = std::min(file->min_size, data_end);  // A short read can only lower the size.
+    if (data_end < file->max_size) record_shrink(inode, file);
+    file->append_offsets.add(data_end);
+    file->padded_pages.record_padding(data_end);
+  }
+  page_truncations_.record_page_read(inode, {range.begin, data_end});
+}
+
+void CachedSizes::record_page_reader(InodeId inode, pid_t thread) {
+  if (const std::shared_ptr<File> file = find_file(inode)) file->padded_pages.record_reader(thread);
 }
 
 void CachedSizes::record_write(InodeId inode, uint64_t end, bool may_append) {
@@ -194,7 +447,9 @@ std::shared_ptr<void> CachedSizes::register_writer(InodeId inode) {
     if (!may_need_lowering(inode)) file->min_epoch_offset = 0;
   }
   start_pruning_append_offsets(inode, file);
-  return {nullptr, [file](void*) { --file->writer_count; }};
+  return {nullptr, [file](void*) {
+            if (--file->writer_count == 0) file->last_writes = {};
+          }};
 }
 
 std::optional<SizeEpoch> CachedSizes::get_offset_epoch(InodeId inode, uint64_t offset) const {

@@ -1,12 +1,16 @@
 #pragma once
 
+#include <list>
+#include <map>
 #include <set>
 #include <unordered_map>
 
 #include "client/file_system.h"
 #include "fuse/coherence/append_offsets.h"
 #include "fuse/coherence/kernel_notifier.h"
+#include "fuse/coherence/padded_pages.h"
 #include "fuse/coherence/page_truncations.h"
+#include "fuse/procfs/thread_inspection.h"
 
 namespace dcfs::fuse {
 
@@ -28,8 +32,31 @@ class CachedSizes {
   // Makes it at least get_size(), and returns that value, which can have grown since. If it `precedes_reply` to a
   // request for attributes, that reply can still lower a larger size.
   Task<std::optional<uint64_t>> raise(InodeId inode, bool precedes_reply = false);
+  // The same before a reply with pages whose data ends at `end`. A raise can wait for threads that wait for those
+  // pages. Unless they are writable, this then returns early, and the pages are dropped before the size grows.
+  Task<> raise_for_pages(InodeId inode, uint64_t end, bool is_writable);
   // Waits for a lowering that continues in the background, unless its next attempts fail too.
   Task<> wait_for_lowering(InodeId inode);
+  // True until the kernel's size is at most get_size(), and no reply that has been sent can raise it above that.
+  bool may_be_larger(InodeId inode) const;
+  // KernelCache::lower_size().
+  Task<Result<bool>> lower_for_pages(InodeId inode, Range range, uint64_t data_end);
+  // Keep the result during a truncation, an allocation or a copy by `thread`. The kernel discards all other replies
+  // with attributes until that call ends.
+  std::shared_ptr<void> record_resizing_request(InodeId inode, pid_t thread);
+  // Returns the `shrink_count` for a write that has just arrived. The kernel raises no size for an asynchronous write
+  // that was within the size at its submission, so the mount does if the size may have been lowered since.
+  uint64_t get_shrink_count(InodeId inode) const;
+  static constexpr uint64_t kSynchronousCall = UINT64_MAX;
+  // Call it just before the reply to a write, an allocation or a copy, after which `thread` raises the kernel's size to
+  // the end of `range`.
+  Task<> prepare_write_reply(InodeId inode, pid_t thread, Range range, uint64_t shrink_count = kSynchronousCall);
+  // Keep the result during a read of `range` into the page cache.
+  std::shared_ptr<void> record_page_request(InodeId inode, pid_t thread, Range range);
+  // Call it just before its reply, whose data ends at `data_end`.
+  void record_page_reply(InodeId inode, pid_t thread, Range range, uint64_t data_end);
+  // `thread` may be starting a read through the page cache.
+  void record_page_reader(InodeId inode, pid_t thread);
   // Waits until no notification is in flight that could undo the next reply.
   Task<> wait_for_notifications(InodeId inode);
 
@@ -47,8 +74,6 @@ class CachedSizes {
   // A request shows that its thread has applied such a reply.
   void record_request(pid_t thread);
   PageTruncations& get_page_truncations() { return page_truncations_; }
-  // The kernel may set its size to `size`, as after a short read of pages.
-  void record_possible_size(InodeId inode, uint64_t size);
   // A write has succeeded, and the kernel believes that it ended at `end`. If it `may_append`, so may its next part.
   void record_write(InodeId inode, uint64_t end, bool may_append = false);
   // Call it before the reply to a failed write that ends at `end`. The kernel may not count the earlier parts of its
@@ -68,9 +93,17 @@ class CachedSizes {
  private:
   friend class StateSerializer;
 
+  using LateWrites = std::multimap<pid_t, Range>;
+
+  struct PageRead {
+    pid_t thread = 0;
+    Range range;
+  };
+
   struct File {
     explicit File(uint64_t size) : min_size(size), max_size(size), append_offsets(size) {}
     void add_possible_size(uint64_t size);
+    bool is_resizing_thread_blocked() const { return resizing_thread != 0 && is_waiting_for_page(resizing_thread); }
     uint64_t get_certain_max_size() const { return may_exceed_max_size ? UINT64_MAX : max_size; }
 
     uint64_t min_size;
@@ -83,11 +116,30 @@ class CachedSizes {
     uint64_t reference_count = 0;
     uint64_t lowering_count = 0;
     uint64_t running_lowering_count = 0;
+    uint64_t pending_lowering_count = 0;
     uint64_t lowering_attempt_count = 0;
+    uint64_t shrink_count = 1;           // Grows with each reply that may lower the kernel's size.
+    bool may_get_earlier_write = false;  // A write call from before the last of them may still send a request.
+    uint32_t resizing_request_count = 0;
+    pid_t resizing_thread = 0;   // Of the last such request, from its reply until another request locks the inode.
+    pid_t shrinking_thread = 0;  // It may not have applied the smaller size in its reply to SETATTR yet.
+    std::unordered_map<pid_t, Range> last_writes;  // By thread, from prepare_write_reply().
+    LateWrites late_writes;  // Those that end beyond a lowered size, until their threads have used the reply.
     Condition lowering_attempt_ended;
     bool may_exceed_max_size = false;  // No lowering to it has been confirmed.
     std::set<pid_t> replied_threads;   // They may not have applied their unversioned reply yet.
     pid_t locking_thread = 0;          // The one of them that keeps the inode locked until then.
+    // Their replies may have lowered the size. Each then zeroes the tail of the last page in place, and drops it.
+    std::set<pid_t> lowering_threads;
+    bool is_raise_waiting_for_threads = false;
+    Condition raise_progressed;
+    // The kernel may have zeroed cached bytes from this offset, because they were read before a raise.
+    std::optional<uint64_t> zeroed_offset;
+    uint64_t zeroed_reply_count = 0;
+    std::list<PageRead> page_reads;
+    PaddedPages padded_pages;
+    std::optional<Future<bool>> may_proceed;  // Of the latest lower_size().
+    Semaphore store_mutex{1};                 // Locked while a notification that raises the size is in flight.
     Semaphore update_mutex{1};
     Semaphore notification_mutex{1};
   };
@@ -99,6 +151,17 @@ class CachedSizes {
   // such a size can be in progress.
   void start_pruning_append_offsets(InodeId inode, const std::shared_ptr<File>& file);
   Task<> prune_append_offsets(InodeId inode, std::shared_ptr<File> file);
+  void record_replied_inode(InodeId inode, pid_t thread);
+  // Waits for the earlier replies and notifications that could raise the kernel's size above `file.max_size` after a
+  // lowering.
+  static Task<> wait_for_late_sizes(File& file);
+  // Makes may_be_larger() true until the result is destroyed.
+  static std::shared_ptr<void> record_pending_lowering(const std::shared_ptr<File>& file);
+  Task<> drop_zeroed_pages(InodeId inode, File& file);
+  Task<> lower_after_write(InodeId inode, std::shared_ptr<File> file, LateWrites::iterator write);
+  void record_shrink(InodeId inode, const std::shared_ptr<File>& file);
+  Task<> wait_for_earlier_writes(InodeId inode, std::shared_ptr<File> file);
+  void start_lowering(InodeId inode, const std::shared_ptr<File>& file);
   // Sets `may_proceed` once it has succeeded or continues in the background.
   Task<> lower_size(InodeId inode, std::shared_ptr<File> file, Future<bool> may_proceed);
 
@@ -107,7 +170,7 @@ class CachedSizes {
   std::unordered_map<InodeId, std::shared_ptr<File>> files_;  // The regular files that the kernel has cached.
   std::unordered_map<pid_t, InodeId> replied_inodes_;  // By thread, from its unversioned reply until its next request.
   PageTruncations page_truncations_;
-  TaskScope lowering_tasks_;
+  TaskScope size_tasks_;
   TaskScope pruning_tasks_;
 };
 

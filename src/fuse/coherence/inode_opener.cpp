@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <array>
+#include <charconv>
+#include <climits>
 #include <set>
 
 #include "common/inode_number.h"
@@ -12,6 +14,8 @@ namespace dcfs::fuse {
 namespace {
 
 constexpr int kNodeHandleType = 0x81;  // FILEID_INO64_GEN
+// FUSE passes names of up to 1,024 bytes, and no entry has more than NAME_MAX.
+constexpr size_t kInternalNameLength = NAME_MAX + 1;
 
 // Without the mount's own, whose threads have descriptors that no application uses.
 std::vector<uint32_t> list_other_processes() {
@@ -43,6 +47,19 @@ UniqueDescriptor InodeOpener::duplicate_leased_descriptor() const {
   const UniqueDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, descriptor->process_id, 0)));
   UniqueDescriptor file(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor->number, 0)));
   return is_inode(file) ? std::move(file) : UniqueDescriptor();
+}
+
+UniqueDescriptor InodeOpener::open_by_lookup() const {
+  if (opener_process_ids_.empty() || !mount_point_.leads_to_mount()) return UniqueDescriptor();
+  const std::filesystem::path path = mount_point_.get_path() / fmt::format("{:0{}}", inode_, kInternalNameLength);
+  return UniqueDescriptor(::open(path.c_str(), O_PATH | O_CLOEXEC));
+}
+
+std::optional<InodeId> InodeOpener::parse_internal_name(std::string_view name) {
+  InodeId inode = 0;
+  if (name.size() != kInternalNameLength || std::from_chars(name.begin(), name.end(), inode).ptr != name.end())
+    return std::nullopt;
+  return inode;
 }
 
 UniqueDescriptor InodeOpener::open_by_handle(int flags) const {

@@ -10,7 +10,7 @@
 
 namespace dcfs::fuse {
 
-// Gets descriptors of one of this mount's own inodes, without a lookup. Its calls can wait for the mount's replies.
+// Gets descriptors of one of this mount's own inodes. Its calls can wait for the mount's replies.
 //
 // A file handle needs CAP_DAC_READ_SEARCH, and a mount point that still leads to the mount. Otherwise it goes through a
 // descriptor of another process, which needs the right to read its descriptor table. It searches the file's openers
@@ -31,6 +31,12 @@ class InodeOpener {
   // If the file has a lease from F_SETLEASE, which open() could break, duplicates the descriptor of its holder. Closing
   // the result waits for the inode's lock.
   UniqueDescriptor duplicate_leased_descriptor() const;
+
+  // Returns a descriptor with O_PATH of an open file, through a lookup of its internal name in the root directory. That
+  // needs no capability. But it waits for that directory's lock, and its reply changes the cached attributes.
+  UniqueDescriptor open_by_lookup() const;
+  // Returns the inode whose internal name is `name`, if it is one. Only the mount's own threads may look those up.
+  static std::optional<InodeId> parse_internal_name(std::string_view name);
 
  private:
   UniqueDescriptor open_by_handle(int flags) const;

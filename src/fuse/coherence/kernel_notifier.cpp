@@ -6,6 +6,7 @@
 
 #include <atomic>
 
+#include "client/types/posix_types.h"
 #include "fuse/procfs/thread_inspection.h"
 #include "fuse/transport/notifications.h"
 
@@ -16,9 +17,8 @@ namespace {
 constexpr Duration kSizeCheckInterval = 200us;
 constexpr Duration kWriteCheckInterval = 5ms;
 
-// Calls statx(2) with `sync_flag` on the inode. Returns zeros on failure.
-struct statx read_attributes(const InodeOpener& opener, int sync_flag) {
-  const UniqueDescriptor file = opener.open(O_PATH);
+// Calls statx(2) with `sync_flag` on `file`. Returns zeros on failure.
+struct statx read_attributes(const UniqueDescriptor& file, int sync_flag) {
   struct statx status{};
   std::ignore = ::statx(file.get(), "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &status);
   return status;
@@ -28,6 +28,11 @@ struct JobProgress {
   std::atomic<pid_t> thread_id = 0;
   bool is_running = false;
   Condition finished;
+};
+
+struct LookupProgress {
+  std::atomic<bool> has_started = false;
+  struct statx attributes{};  // Valid once the job has finished.
 };
 
 void start_job(NotifierThreads& threads, const std::shared_ptr<JobProgress>& progress, NotifierThreads::Job job) {
@@ -45,7 +50,8 @@ Task<> KernelNotifier::invalidate_pages(InodeId inode, Range range) {
 }
 
 // Unlike fsync(2), it takes no lock of the inode.
-Task<bool> KernelNotifier::try_write_back_pages(InodeId inode, DescriptorIndex::Clock::time_point start_time) {
+Task<bool> KernelNotifier::try_write_back_pages(InodeId inode, DescriptorIndex::Clock::time_point start_time,
+                                                std::function<bool()> is_blocked) {
   const auto progress = std::make_shared<JobProgress>();
   const auto is_written = std::make_shared<std::atomic<bool>>(false);
   start_job(*threads_, progress, [opener = make_opener(inode, start_time), is_written](int) {
@@ -56,7 +62,8 @@ Task<bool> KernelNotifier::try_write_back_pages(InodeId inode, DescriptorIndex::
                           SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) == 0;
   });
   // The close of a duplicate waits for the inode's lock, which the caller's request may hold.
-  while (progress->is_running && !*is_written) co_await progress->finished.wait_until(get_time() + kWriteCheckInterval);
+  while (progress->is_running && !*is_written && !(is_blocked && is_blocked()))
+    co_await progress->finished.wait_until(get_time() + kWriteCheckInterval);
   co_return is_written->load();
 }
 
@@ -102,22 +109,41 @@ Task<> KernelNotifier::raise_size(InodeId inode, uint64_t size, bool keeps_repli
 
 // No notification lowers the size.
 Task<bool> KernelNotifier::try_lower_size(InodeId inode, const uint64_t& max_size) {
-  return try_refresh_attributes(inode, [&max_size](const struct statx& cached) { return cached.stx_size <= max_size; });
+  co_await discard_attribute_replies(inode);
+  // A refresh would raise a smaller size.
+  if (const auto size = co_await read_cached_size(inode); size && *size <= max_size) co_return true;
+  co_return co_await try_refresh_attributes(
+      inode, [&max_size](const struct statx& cached) { return cached.stx_size <= max_size; });
 }
 
 Task<bool> KernelNotifier::try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected) {
   const auto progress = std::make_shared<JobProgress>();
-  start_job(*threads_, progress, [progress, opener = make_opener(inode), inode](int device) {
-    invalidate_attributes(device, inode);
-    progress->thread_id = ::gettid();
-    read_attributes(opener, AT_STATX_FORCE_SYNC);
+  const auto lookup = std::make_shared<LookupProgress>();
+  start_job(*threads_, progress, [progress, lookup, opener = make_opener(inode), inode](int device) {
+    if (const UniqueDescriptor file = opener.open(O_PATH); file.get() >= 0) {
+      invalidate_attributes(device, inode);
+      progress->thread_id = ::gettid();
+      read_attributes(file, AT_STATX_FORCE_SYNC);
+    } else {
+      progress->thread_id = ::gettid();
+      lookup->has_started = true;
+      lookup->attributes = read_attributes(opener.open_by_lookup(), AT_STATX_DONT_SYNC);
+    }
   });
   for (bool is_running = true; is_running;) {
     is_running = progress->is_running && !co_await progress->finished.wait_until(get_time() + kSizeCheckInterval);
     // It has then had its effect, and the read of that page may wait for the caller.
     if (const pid_t thread_id = progress->thread_id; thread_id != 0 && is_waiting_for_page(thread_id))
       is_running = false;
-    if (is_expected(co_await read_cached_attributes(inode))) co_return true;
+    if (lookup->has_started) {
+      if (!progress->is_running) co_return is_expected(lookup->attributes);
+      // The lookup waits for the lock of the root directory, whose owner may wait for the caller.
+      if (!is_running || get_thread_status(progress->thread_id).state == ThreadStatus::State::kUninterruptible)
+        co_return is_expected({});
+      continue;
+    }
+    const struct statx cached = co_await read_cached_attributes(inode);
+    if ((cached.stx_mask != 0 || !is_running) && is_expected(cached)) co_return true;
   }
   co_return false;
 }
@@ -128,10 +154,17 @@ Task<std::optional<uint64_t>> KernelNotifier::read_cached_size(InodeId inode) {
   co_return attributes.stx_size;
 }
 
+Task<std::optional<int64_t>> KernelNotifier::read_cached_modification_time(InodeId inode) {
+  const struct statx attributes = co_await read_cached_attributes(inode);
+  if ((attributes.stx_mask & STATX_MTIME) == 0) co_return std::nullopt;
+  co_return convert_to_nanoseconds(timespec{attributes.stx_mtime.tv_sec, attributes.stx_mtime.tv_nsec});
+}
+
 Task<struct statx> KernelNotifier::read_cached_attributes(InodeId inode) {
   const auto cached = std::make_shared<struct statx>();
-  co_await threads_->run(
-      [opener = make_opener(inode), cached](int) { *cached = read_attributes(opener, AT_STATX_DONT_SYNC); });
+  co_await threads_->run([opener = make_opener(inode), cached](int) {
+    *cached = read_attributes(opener.open(O_PATH), AT_STATX_DONT_SYNC);
+  });
   co_return *cached;
 }
 

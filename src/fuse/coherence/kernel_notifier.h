@@ -22,8 +22,10 @@ class KernelNotifier {
   Task<> invalidate_pages(InodeId inode, Range range);
 
   // Writes back the dirty pages and keeps them, because a device may be reading into them. It opens the file, from a
-  // thread of this process. Returns false on failure. The files of one request share its `start_time`.
-  Task<bool> try_write_back_pages(InodeId inode, DescriptorIndex::Clock::time_point start_time);
+  // thread of this process. Returns false on failure. The files of one request share its `start_time`. It also returns
+  // false as soon as the optional `is_blocked` returns true.
+  Task<bool> try_write_back_pages(InodeId inode, DescriptorIndex::Clock::time_point start_time,
+                                  std::function<bool()> is_blocked = {});
 
   // Takes and releases the inode's lock, and then calls `on_completion`. Recent kernels skip the lock.
   void probe_inode_lock(InodeId inode, std::function<void()> on_completion);
@@ -42,12 +44,14 @@ class KernelNotifier {
   // Makes the cached size at least `size`. If it `keeps_replies`, they are discarded only if that changes the size.
   Task<> raise_size(InodeId inode, uint64_t size, bool keeps_replies = false);
   // Makes the kernel send GETATTR, from a thread of this process. Returns whether its cached attributes then satisfy
-  // `is_expected`. If InodeOpener fails, it does nothing, and they appear to be all zeros.
+  // `is_expected`. If they cannot be read, they appear to be all zeros.
   Task<bool> try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected);
   // The same for a cached size of at most `max_size`, which may change meanwhile.
   Task<bool> try_lower_size(InodeId inode, const uint64_t& max_size);
   // Returns nothing if the size cannot be read.
   Task<std::optional<uint64_t>> read_cached_size(InodeId inode);
+  // The same for the modification time, in nanoseconds.
+  Task<std::optional<int64_t>> read_cached_modification_time(InodeId inode);
   ReadReplyDelays& get_read_reply_delays() { return read_reply_delays_; }
 
  private:

@@ -41,14 +41,12 @@ Task<> PageCache::publish_deadlines_periodically() {
 }
 
 Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length,
-                                          Caller caller) {
+                                          pid_t thread, Caller caller) {
+  const std::shared_ptr<void> request = sizes_.record_page_request(inode, thread, {offset, offset + length});
   DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,
                            co_await file_system_.read_pages(handle, offset, length, std::move(caller)));
   if (is_shut_down_) co_return Status(ErrorCode::kShutDown, "the mount is stopping");
-  // The kernel zeroes the part of a page that is beyond its size.
-  co_await sizes_.raise(inode);
-  if (get_total_size(data) < length) sizes_.record_possible_size(inode, offset + get_total_size(data));
-  sizes_.get_page_truncations().record_page_read(inode, {offset, offset + get_total_size(data)});
+  sizes_.record_page_reply(inode, thread, {offset, offset + length}, offset + get_total_size(data));
   co_return data;
 }
 
@@ -76,6 +74,26 @@ Task<> PageCache::write_back_stores(InodeId inode, DescriptorIndex::Clock::time_
   if (!co_await notifier_.try_write_back_pages(inode, start_time))
     co_return co_await file_system_.write_back_pages(inode);
   co_await wait_for_write_backs(inode);
+}
+
+Task<bool> PageCache::try_write_back_pages(InodeId inode) {
+  // A truncation blocks write-backs, and only an invalidation interrupts it.
+  const auto is_blocked = [this, inode] { return truncations_.is_running(inode); };
+  if (!co_await notifier_.try_write_back_pages(inode, DescriptorIndex::Clock::now(), is_blocked) || is_blocked())
+    co_return false;
+  co_await wait_for_write_backs(inode);
+  co_return true;
+}
+
+Task<> PageCache::prepare_entry_reply(proto::Attributes& attributes) {
+  if (!file_system_.has_writable_pages(attributes.inode_id())) co_return;
+  if (const auto time_ns = co_await notifier_.read_cached_modification_time(attributes.inode_id()))
+    attributes.set_modification_time_ns(*time_ns);
+}
+
+Task<> PageCache::prepare_attribute_reply(InodeId inode) {
+  if (file_system_.has_writable_pages(inode) && !sizes_.may_need_lowering(inode))
+    co_await notifier_.discard_attribute_replies(inode);
 }
 
 Task<> PageCache::shut_down() {

@@ -16,12 +16,21 @@ class PageCache : public KernelCache {
   PageCache& operator=(const PageCache&) = delete;
   ~PageCache() override { file_system_.set_kernel_cache(nullptr); }
 
-  Task<Result<BufferChain>> read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length, Caller caller);
+  Task<Result<BufferChain>> read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length, pid_t thread,
+                                 Caller caller);
   Task<Status> write_back(InodeId inode, FileHandle handle, uint64_t offset, Buffer data);
 
   // Makes the stores so far buffered writes. It drops the pages only if it cannot do that otherwise.
   Task<> write_back_stores(InodeId inode,
                            DescriptorIndex::Clock::time_point start_time = DescriptorIndex::Clock::now());
+
+  // The kernel drops all pages of a file, including pinned ones, when it applies a reply with another modification
+  // time. These two prevent that while the file has writable pages.
+  // For a reply with an entry, whose times no caller sees: sets the modification time in `attributes` to the cached
+  // one.
+  Task<> prepare_entry_reply(proto::Attributes& attributes);
+  // For a reply to GETATTR: makes the kernel pass it to the caller without applying it.
+  Task<> prepare_attribute_reply(InodeId inode);
 
   // Refuses further reads, writes back all dirty pages, and drops the pages of all open files.
   Task<> shut_down();
@@ -36,6 +45,14 @@ class PageCache : public KernelCache {
   bool can_dirty_pages() const override { return channel_.can_map_direct_io_files(); }
   Task<> invalidate_pages(InodeId inode, Range range, bool may_be_dirty) override;
   Task<> update_size(InodeId inode) override { return sizes_.update(inode); }
+  bool may_have_larger_size(InodeId inode) const override { return sizes_.may_be_larger(inode); }
+  Task<Result<bool>> lower_size(InodeId inode, Range range, uint64_t data_end) override {
+    return sizes_.lower_for_pages(inode, range, data_end);
+  }
+  Task<> raise_size(InodeId inode, uint64_t end, bool is_writable) override {
+    return sizes_.raise_for_pages(inode, end, is_writable);
+  }
+  Task<bool> try_write_back_pages(InodeId inode) override;
   Task<> wait_for_closes(InodeId inode) override { return channel_.wait_for_queued_requests(inode); }
   void record_open_state(InodeId inode, bool is_open) override { records_.set_open(inode, is_open); }
   void record_cached_pages(InodeId inode, Range range, bool is_writable) override;

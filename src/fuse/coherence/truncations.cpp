@@ -1,5 +1,7 @@
 #include "fuse/coherence/truncations.h"
 
+#include <array>
+
 #include "common/inode_number.h"
 #include "common/timeouts.h"
 #include "fuse/coherence/call_classifier.h"
@@ -41,7 +43,8 @@ Task<> Truncations::expire_preparation(InodeId inode, pid_t thread, std::weak_pt
 std::shared_ptr<void> Truncations::begin_request(InodeId inode, pid_t thread) {
   std::shared_ptr<void> block = file_system_.block_writable_pages(inode);
   preparations_.erase({inode, thread});
-  return block;
+  return std::make_shared<std::array<std::shared_ptr<void>, 2>>(
+      std::array{std::move(block), sizes_.record_resizing_request(inode, thread)});
 }
 
 Task<Result<proto::Attributes>> Truncations::truncate(proto::SetAttributes::Request changes, Caller caller) {
@@ -74,6 +77,9 @@ Task<> Truncations::run_truncation(proto::SetAttributes::Request changes, Caller
                                    std::shared_ptr<Truncation> truncation) {
   caller.is_cancelled = [truncation] { return truncation->is_withdrawn; };
   Result<proto::Attributes> result = co_await file_system_.set_attributes(changes, std::move(caller));
+  // The kernel would zero the tail of this page in place, while a read that has used the old size may be copying it.
+  if (result.is_ok() && !file_system_.has_writable_pages(changes.inode_id()))
+    co_await file_system_.invalidate_pages(changes.inode_id(), changes.size(), 1);
   if (result.is_ok() || !truncation->is_withdrawn) truncation->result = std::move(result);
   changed_.notify_all();
   if (truncation->has_reply) co_await sizes_.update(changes.inode_id());

@@ -25,6 +25,7 @@ class Truncations {
   // For a SETATTR with a size. New writable pages stay delayed until the result is destroyed.
   std::shared_ptr<void> begin_request(InodeId inode, pid_t thread);
   Task<Result<proto::Attributes>> truncate(proto::SetAttributes::Request changes, Caller caller);
+  bool is_running(InodeId inode) const { return request_numbers_.contains(inode); }
   // Waits until the request in progress on the file, if any, has its result.
   Task<> wait_for_reply(InodeId inode);
   // Tells that FileSystem::is_waiting_for_write_backs() has become true for a file.

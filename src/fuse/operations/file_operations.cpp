@@ -120,6 +120,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   const pid_t thread_id = request.get_caller().pid;
   const uint32_t process_id = get_process_id(thread_id);  // The thread can exit after the reply.
   if (attributes != nullptr) {
+    co_await state_.pages.prepare_entry_reply(*attributes);
     co_await state_.sizes.wait_for_notifications(inode);
     state_.add_reference(inode, *attributes, thread_id);
     state_.sizes.record_unversioned_reply(inode, request.get_caller().pid, /*holds_inode_lock=*/false);
@@ -168,7 +169,8 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   const CallContinuation call = reads_pages ? CallContinuation() : co_await begin_transfer(transfer);
   DCFS_CO_ASSIGN_OR_RETURN(
       const BufferChain data,
-      co_await (reads_pages ? state_.pages.read(inode, file.fh, offset, length, make_caller(request, state_))
+      co_await (reads_pages ? state_.pages.read(inode, file.fh, offset, length, request.get_caller().pid,
+                                                make_caller(request, state_))
                             : state_.cut_calls.read(file.fh, offset, length, call, &*arrival)));
   arrival.reset();
   const uint64_t end = transfer.offset + get_total_size(data);
@@ -207,6 +209,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
   transfer.is_write = true;
   transfer.offset_epoch = state_.sizes.get_offset_epoch(inode, transfer.offset);
+  const uint64_t shrink_count = state_.sizes.get_shrink_count(inode);
   state_.sizes.record_request(request.get_caller().pid);
   const auto inode_lock = state_.pages.record_locking_request(inode);
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
@@ -245,11 +248,18 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
     ++open_file.failed_append_count;
     open_file.last_append_error = status;
     co_await state_.sizes.record_failed_write(inode, transfer.get_end());
+    // A short count includes the earlier requests of the call.
+    co_await state_.sizes.prepare_write_reply(inode, request.get_caller().pid,
+                                              {transfer.offset, transfer.offset + arrival.get_written_length()},
+                                              shrink_count);
     if (arrival.get_written_length() == 0) co_return status;
     state_.sizes.record_write(inode, transfer.offset + arrival.get_written_length());
     fuse_reply_write(request.release(), arrival.get_written_length());
     co_return {};
   }
+  const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+  co_await state_.sizes.prepare_write_reply(inode, request.get_caller().pid, {transfer.offset, transfer.get_end()},
+                                            shrink_count);
   state_.sizes.record_write(inode, transfer.get_end(), write.may_append());
   fuse_reply_write(request.release(), length);
   co_return {};
@@ -324,6 +334,7 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
                                         fuse_file_info source, InodeId target_inode, off_t target_offset,
                                         fuse_file_info target, size_t length, int) {
   const auto inode_lock = state_.pages.record_locking_request(target_inode);
+  const auto resizing_request = state_.sizes.record_resizing_request(target_inode, request.get_caller().pid);
   state_.truncation_guard.record_write(target_inode, request.get_caller().pid);
   for (const InodeId inode : {source_inode, target_inode}) {
     state_.cut_calls.end_call(inode, request.get_caller().pid);
@@ -345,7 +356,11 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
       co_await copy_in_client(file_system_, copy, options, [&request] { return request.is_interrupted(); });
   co_await state_.sizes.raise(target_inode);  // A copy that fails may have extended the file too.
   DCFS_CO_RETURN_IF_ERROR(copied_length);
-  if (*copied_length > 0) state_.sizes.record_write(target_inode, copy.target_offset + *copied_length);
+  if (*copied_length > 0) {
+    co_await state_.sizes.prepare_write_reply(target_inode, request.get_caller().pid,
+                                              {copy.target_offset, copy.target_offset + *copied_length});
+    state_.sizes.record_write(target_inode, copy.target_offset + *copied_length);
+  }
   fuse_reply_write(request.release(), *copied_length);
   co_return {};
 }
@@ -355,6 +370,7 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
 Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode, off_t offset, off_t length,
                                       fuse_file_info file) {
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
+  const auto resizing_request = state_.sizes.record_resizing_request(inode, request.get_caller().pid);
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if (mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) {
     co_return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x} is not supported", mode);
@@ -374,6 +390,8 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
   DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(changes, make_caller(request, state_, file.fh)));
   // Otherwise the kernel would drop the pages beyond its size, even dirty ones.
   co_await state_.sizes.raise(inode);
+  co_await state_.sizes.prepare_write_reply(inode, request.get_caller().pid,
+                                            {changes.minimum_size(), changes.minimum_size()});
   state_.sizes.record_write(inode, changes.minimum_size());
   co_return {};
 }

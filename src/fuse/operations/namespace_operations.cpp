@@ -57,6 +57,7 @@ Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::L
   std::optional<uint64_t> raised_size;
   if (!is_own_thread(request.get_caller().pid)) {
     co_await state_.ownerships.update(node, attributes);
+    co_await state_.pages.prepare_entry_reply(attributes);
     raised_size = co_await state_.sizes.raise(node);
   }
   if (S_ISDIR(attributes.mode())) {
@@ -73,7 +74,18 @@ void NamespaceOperations::reply_with_node(Request& request, NodeId node, proto::
   if (!request.reply_entry(attributes, node)) state_.remove_references(node, 1);
 }
 
+Task<Status> NamespaceOperations::look_up_internal_name(Request& request, InodeId inode) {
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes,
+                           co_await file_system_.get_attributes(inode, RemoteWrites::kIgnored));
+  if (const auto count = link_removals_.find_required_count(attributes, request.get_caller().pid))
+    attributes.set_link_count(*count);
+  reply_with_node(request, inode, std::move(attributes));
+  co_return {};
+}
+
 Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std::string name) {
+  if (const auto inode = InodeOpener::parse_internal_name(name); inode && is_own_thread(request.get_caller().pid))
+    co_return co_await look_up_internal_name(request, *inode);
   const DirectoryNodes::Location location{directory, std::move(name)};
   const Status access = co_await Authorizer(file_system_, state_, request).check_access(directory, X_OK);
   Result<proto::Attributes> attributes = proto::Attributes();
@@ -159,6 +171,7 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   if (const auto cached = is_notifier ? state_.ownerships.find_as_removed(node) : std::nullopt) {
     attributes.set_modification_time_ns(cached->modification_time_ns());
   }
+  co_await (is_notifier ? state_.pages.prepare_entry_reply(attributes) : state_.pages.prepare_attribute_reply(inode));
   // Each attempt makes the kernel discard this reply, and SEEK_END then uses the cached size. It excludes writes.
   if (file.fh != 0) co_await state_.sizes.wait_for_lowering(inode);
   // A read from the page cache sends no other request.
@@ -166,6 +179,7 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   // The caller gets the size even if the kernel discards the reply, and may then touch a mapping up to it.
   std::optional<uint64_t> raised_size;
   if (!is_notifier) raised_size = co_await state_.sizes.raise(inode, /*precedes_reply=*/true);
+  if (file.fh != 0) state_.sizes.record_page_reader(inode, request.get_caller().pid);
   if (node == inode) state_.sizes.prepare_reply(attributes, request.get_caller().pid, raised_size);
   state_.ownerships.record_reply(node, attributes);
   request.reply_attributes(attributes);
@@ -295,10 +309,11 @@ Task<Status> NamespaceOperations::create_inode(Request& request, NodeId director
 Task<Status> NamespaceOperations::create_link(Request& request, NodeId node, NodeId directory, std::string name) {
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
-    const auto attributes = co_await file_system_.link(nodes_.get_inode(node), nodes_.get_inode(directory), name,
-                                                       authorizer.get_preconditions(), make_caller(request, state_));
+    auto attributes = co_await file_system_.link(nodes_.get_inode(node), nodes_.get_inode(directory), name,
+                                                 authorizer.get_preconditions(), make_caller(request, state_));
     if (authorizer.should_repeat(attributes.get_status())) continue;
     DCFS_CO_RETURN_IF_ERROR(attributes);
+    co_await state_.pages.prepare_entry_reply(*attributes);
     co_await state_.sizes.wait_for_notifications(attributes->inode_id());
     state_.sizes.record_unversioned_reply(attributes->inode_id(), request.get_caller().pid, /*holds_inode_lock=*/false);
     reply_with_node(request, attributes->inode_id(), *attributes);

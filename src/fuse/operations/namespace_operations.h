@@ -48,6 +48,8 @@ class NamespaceOperations {
                           DirectoryNodes::Lookup lookup);
   void reply_with_node(Request& request, NodeId node, proto::Attributes attributes,
                        std::optional<uint64_t> raised_size = std::nullopt);
+  // For InodeOpener::open_by_lookup().
+  Task<Status> look_up_internal_name(Request& request, InodeId inode);
   // For a rename whose target has been found to be the inode of its source.
   Task<Status> reply_with_rename_target(Request& request, DirectoryNodes::Location source,
                                         DirectoryNodes::Location target, proto::Attributes attributes);

@@ -97,9 +97,10 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
       std::shared_ptr<CachedSizes::File>& file = sizes.files_[inode];
       if (!file) file = std::make_shared<CachedSizes::File>(0);
       // CachedSizes::update() repeats an unfinished lowering if the maximum exceeds the size.
-      uint64_t max_size = file->running_lowering_count > 0 ? kMaxFileSize : file->max_size;
+      uint64_t max_size =
+          file->running_lowering_count > 0 || !file->late_writes.empty() ? kMaxFileSize : file->max_size;
       transfer(file->min_size, max_size, file->append_offsets, file->reference_count, file->may_exceed_max_size,
-               file->replied_threads, file->locking_thread, file->epoch, file->min_epoch_offset);
+               file->replied_threads, file->locking_thread, file->epoch, file->min_epoch_offset, file->zeroed_offset);
       if (is_loading()) file->max_size = max_size;
     };
     transfer(make_map_field(sizes.files_, transfer_file), sizes.replied_inodes_, sizes.page_truncations_.replies_);
@@ -225,7 +226,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
         file.writer_registration = sizes.register_writer(file.inode);
         --writer_count;
       }
-      sizes.lowering_tasks_.spawn(sizes.update(file.inode));
+      sizes.size_tasks_.spawn(sizes.update(file.inode));
     }
   }
 

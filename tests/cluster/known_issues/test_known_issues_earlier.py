@@ -15,10 +15,9 @@ from system_calls import (
     open_descriptor,
     transfer_asynchronously,
 )
-from test_cached_sizes import get_cached_size
 from test_limits import create_slow_cluster, run_writers
-from test_mapping_races import repeat_in_child, requires_x86_64
-from test_mappings import map_file, repeat_for
+from test_mapping_races import requires_x86_64
+from test_mappings import map_file
 from test_metadata_recovery import back_up
 from test_space import fill, get_used_bytes
 
@@ -73,21 +72,6 @@ def test_an_asynchronous_read_on_a_paused_mount_sees_an_extension(cluster, mount
 
         with expect_known_failure():
             assert call_after_write_during_pause(cluster, second, first / "file", b"old new", read_extension) == 4
-
-
-@mark_known_issue("the cached size misses another mount's truncation during a write on this mount", is_race=True)
-def test_the_cached_size_follows_another_mount_during_a_write(mounts):
-    first, second = mounts
-    with (
-        open_descriptor(first / "file", os.O_CREAT | os.O_RDWR) as descriptor,
-        open_descriptor(second / "file", os.O_WRONLY) as other,
-        repeat_in_child(lambda: os.pwrite(descriptor, b"x", 0)),
-    ):
-        for count in repeat_for(15):
-            size = 100 + count % 2 * 5000
-            os.ftruncate(other, size)
-            with expect_known_failure():
-                assert get_cached_size(descriptor) == size
 
 
 @mark_known_issue("on a full cluster, stores to a mapping are lost at their write-back")

@@ -20,7 +20,6 @@ from system_calls import (
     run_in_children,
     transfer_asynchronously,
 )
-from test_cached_sizes import get_cached_size
 from test_limits import check_memory_of_listings
 from test_mapping_races import get_lease_after_write_backs, repeat_in_child, requires_x86_64
 from test_mappings import repeat_for
@@ -120,18 +119,6 @@ def test_stat_finds_directories_that_keep_moving(mounts):
 
     with expect_known_failure(errno.ESTALE):
         run_in_children(call_repeatedly, zip(range(6)))
-
-
-@mark_known_issue("a mount that can open neither handles nor descriptors lowers no cached size")
-def test_the_cached_size_follows_a_truncation_on_a_mount_that_cannot_read_descriptors(cluster):
-    first = cluster.mount()
-    cluster.drop_mount_capabilities("sys_ptrace", "dac_read_search")
-    second = cluster.mount()
-    (first / "file").write_bytes(bytes(100))
-    with open_descriptor(second / "file", os.O_RDONLY) as reader:
-        os.truncate(first / "file", 10)
-        with expect_known_failure():
-            assert get_cached_size(reader) == 10
 
 
 @mark_known_issue("a mount that cannot trace opens a mapped file to write its pages back")

@@ -24,7 +24,8 @@ from system_calls import (
     run_in_children,
     transfer_asynchronously,
 )
-from test_mapping_races import repeat_in_child
+from test_mapping_races import repeat_in_child, requires_x86_64
+from test_mappings import repeat_for
 
 RWF_NOAPPEND = 0x20
 
@@ -32,6 +33,12 @@ RWF_NOAPPEND = 0x20
 def get_cached_size(descriptor):
     """FIONREAD sends no request to the mount."""
     return struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))[0]
+
+
+def read_with_sendfile(descriptor):
+    """Returns the first MiB of the file. Recent kernels read it through the page cache, up to the cached size."""
+    with open(os.memfd_create("copy"), "rb", buffering=0) as copy:
+        return os.pread(copy.fileno(), os.sendfile(copy.fileno(), descriptor, 0, MIB), 0)
 
 
 @requires_root
@@ -301,3 +308,107 @@ def test_the_cached_size_follows_a_truncation_beside_local_writers(mounts):
     ):
         sizes = [100_000, 10] * 200
         assert [os.ftruncate(other, size) or get_cached_size(descriptor) for size in sizes].count(10) == 200
+
+
+def test_the_cached_size_follows_another_mount_during_a_write(mounts):
+    first, second = mounts
+    with (
+        open_descriptor(first / "file", os.O_CREAT | os.O_RDWR) as descriptor,
+        open_descriptor(second / "file", os.O_WRONLY) as other,
+        repeat_in_child(lambda: os.pwrite(descriptor, b"x", 0)),
+    ):
+        for count in repeat_for(15):
+            size = 100 + count % 2 * 5000
+            os.ftruncate(other, size)
+            assert get_cached_size(descriptor) == size
+
+
+@requires_root
+@requires_x86_64
+def test_the_cached_size_follows_a_truncation_beside_a_deep_queue_of_writes(mounts):
+    first, second = mounts
+    with (
+        open_descriptor(second / "file", os.O_CREAT | os.O_WRONLY) as other,
+        open_descriptor(first / "file", os.O_RDWR | os.O_DIRECT) as descriptor,
+    ):
+        os.ftruncate(other, MIB)
+        buffer = mmap.mmap(-1, BLOCK_SIZE)
+        with repeat_in_child(lambda: transfer_asynchronously(descriptor, True, buffer, 0, request_count=200)):
+            for count in repeat_for(4):
+                size = MIB + count % 2 * MIB
+                os.ftruncate(other, size)
+                assert get_cached_size(descriptor) == size
+
+
+@requires_root
+def test_the_cached_size_follows_a_truncation_on_a_mount_that_cannot_read_descriptors(cluster):
+    first = cluster.mount()
+    cluster.drop_mount_capabilities("sys_ptrace", "dac_read_search")
+    second = cluster.mount()
+    (first / "file").write_bytes(b"x" * 100)
+    with (
+        open_descriptor(first / "file", os.O_WRONLY) as writer,
+        open_descriptor(second / "file", os.O_RDONLY) as reader,
+    ):
+        os.ftruncate(writer, 10)
+        assert get_cached_size(reader) == 10
+        (second / "file").unlink()
+        os.ftruncate(writer, 5)
+        assert get_cached_size(reader) == 5
+        run_command("fusermount3", "-uz", second)
+        os.ftruncate(writer, 2)
+        assert read_with_sendfile(reader) == b"xx"
+
+
+def check_cached_reads_during_shrinks(mounts, changes):
+    """Runs a process for each mount index and set of calls in `changes`. The file never has a zero byte."""
+    (mounts[0] / "file").write_bytes(b"x" * 5000)
+
+    def repeat_calls(mount_index, calls):
+        flags = os.O_RDONLY if calls & {"sendfile", "read"} else os.O_WRONLY | os.O_APPEND
+        with open_descriptor(mounts[mount_index] / "file", flags) as descriptor:
+            for _ in repeat_for(3):
+                if "sendfile" in calls:
+                    assert read_with_sendfile(descriptor).count(0) == 0
+                if "read" in calls:
+                    assert os.pread(descriptor, MIB, 0).count(0) == 0
+                if "append" in calls:
+                    os.write(descriptor, b"x" * 1000)
+                if "truncate" in calls:
+                    os.ftruncate(descriptor, 5000)
+
+    run_in_children(repeat_calls, [(0, {"sendfile"}), (0, {"read"}), *changes])
+
+
+@requires_root
+@pytest.mark.parametrize(("appender_index", "truncator_index"), [(0, 0), (0, 1), (1, 0)])
+def test_cached_reads_return_no_padding_beside_appends_and_truncations(mounts, appender_index, truncator_index):
+    check_cached_reads_during_shrinks(mounts, [(appender_index, {"append"}), (truncator_index, {"truncate"})])
+
+
+@requires_root
+@in_each_kernel_mode
+def test_cached_reads_return_no_padding_while_two_mounts_shrink_a_file(mounts):
+    check_cached_reads_during_shrinks(mounts, [(index, {"append", "truncate"}) for index in (0, 1)])
+
+
+@requires_root
+@requires_x86_64
+@pytest.mark.parametrize("truncator_index", [0, 1])
+def test_an_append_follows_an_asynchronous_write_that_has_raced_with_a_shrink(mounts, truncator_index):
+    block = mmap.mmap(-1, BLOCK_SIZE)
+    with (
+        open_descriptor(mounts[0] / "file", os.O_CREAT | os.O_RDWR | os.O_DIRECT) as writer,
+        open_descriptor(mounts[truncator_index] / "file", os.O_RDWR) as truncator,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        for count in repeat_for(4):
+            os.ftruncate(truncator, 4 * BLOCK_SIZE)
+            truncation = pool.submit(os.ftruncate, truncator, 2 * BLOCK_SIZE)
+            time.sleep(count % 5 * 0.0005)
+            result = transfer_asynchronously(writer, True, block, 2 * BLOCK_SIZE)
+            assert result in (BLOCK_SIZE, -errno.EIO)  # It starts at an end of the file that moves.
+            truncation.result()
+            size = len(os.pread(truncator, MIB, 0))
+            os.pwritev(writer, [block], 0, os.RWF_APPEND)
+            assert len(os.pread(truncator, MIB, 0)) == size + BLOCK_SIZE

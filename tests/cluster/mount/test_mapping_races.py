@@ -502,3 +502,41 @@ def test_a_mount_does_not_scan_the_descriptors_of_an_opener_for_each_file(cluste
         return count_read_calls() - initial_count
 
     assert run_in_child(count_read_calls_of_call) < file_count * descriptor_count
+
+
+@requires_root
+@requires_x86_64
+@pytest.mark.parametrize("call", ["fstat", "stat", "link", "remote_stat"])
+def test_an_asynchronous_read_into_a_mapping_survives_reads_of_its_attributes(mounts, call):
+    first, second = mounts
+    data = make_data(32 * MIB, seed=1)
+    (first / "source").write_bytes(data)
+    read_attributes = {
+        "fstat": lambda: os.fstat(target),
+        "stat": (first / "target").stat,
+        "link": lambda: os.link(first / "target", first / f"link-{time.monotonic_ns()}"),
+        "remote_stat": (second / "target").stat,
+    }[call]
+    with (
+        open_descriptor(first / "target", os.O_RDWR | os.O_CREAT) as target,
+        open_descriptor(first / "source", os.O_RDONLY | os.O_DIRECT) as source,
+    ):
+        os.ftruncate(target, 2 * len(data))
+        # Each write, to a page outside the mapping, changes the modification time.
+        with (
+            mmap.mmap(target, len(data)) as mapping,
+            repeat_in_child(lambda: (os.pwrite(target, b"x", 2 * len(data) - 1), read_attributes(), time.sleep(0.002))),
+        ):
+            assert transfer_asynchronously(source, False, mapping, 0) == len(data)
+            mapping.flush()
+    assert hash((second / "target").read_bytes()[: len(data)]) == hash(data)
+
+
+def test_stat_shows_the_current_modification_time_of_a_file_with_writable_pages(cluster):
+    path = cluster.mount() / "file"
+    path.write_bytes(bytes(BLOCK_SIZE))
+    with open_descriptor(path, os.O_RDWR) as descriptor, mmap.mmap(descriptor, 0) as mapping:
+        os.utime(path, (1000, 1000))
+        mapping[0] = 1
+        mapping.flush()
+        assert path.stat().st_mtime == os.fstat(descriptor).st_mtime > 1000

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import mmap
 import os
 import shutil
 import subprocess
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 from harness import import_package, kill_processes, run_command
 from system_calls import expect_errno, in_each_kernel_mode, open_descriptor
+from test_cached_sizes import read_with_sendfile
 
 CAT, ECHO = (Path(shutil.which(name)) for name in ("cat", "echo"))
 
@@ -64,3 +66,47 @@ def test_a_program_stays_protected_after_a_failover_but_not_after_the_death_of_i
             shutil.copyfile(ECHO, remote)
         kill_processes([cluster.mount_processes[local.parent].pid])
         shutil.copyfile(ECHO, remote)
+
+
+def read_through_mapping(descriptor):
+    with mmap.mmap(descriptor, 0) as mapping:
+        return mapping[:]
+
+
+@pytest.mark.parametrize("read_file", [read_through_mapping, read_with_sendfile])
+def test_an_earlier_writer_can_read_the_pages_of_a_running_program_but_not_write(paths, read_file):
+    local, remote = paths
+    with open_descriptor(remote, os.O_RDWR) as writer:
+        with run_cat(local) as process:
+            assert read_file(writer) == CAT.read_bytes()
+            with expect_errno(errno.ETXTBSY):
+                os.pwrite(writer, bytes(CAT.stat().st_size), 0)
+            assert (process.communicate(b"b")[0], process.returncode) == (b"b", 0)
+        os.pwrite(writer, b"new", 0)
+    assert local.read_bytes() == b"new" + CAT.read_bytes()[3:]
+
+
+def test_stores_to_a_running_program_fail_at_their_write_back(paths):
+    local, remote = paths
+    writer = os.open(remote, os.O_RDWR)
+    try:
+        with run_cat(local) as process, mmap.mmap(writer, 0) as mapping:
+            mapping[:] = bytes(len(mapping))
+            with expect_errno(errno.ETXTBSY):
+                mapping.flush()
+            assert (process.communicate(b"b")[0], process.returncode) == (b"b", 0)
+    finally:
+        with contextlib.suppress(OSError):
+            os.close(writer)
+    assert local.read_bytes() == remote.read_bytes() == CAT.read_bytes()
+
+
+def test_pages_that_were_loaded_while_a_program_ran_accept_stores_after_its_exit(paths):
+    local, remote = paths
+    with open_descriptor(remote, os.O_RDWR) as writer, mmap.mmap(writer, 0) as mapping:
+        with run_cat(local) as process:
+            assert mapping[:] == CAT.read_bytes()
+            process.kill()  # An ordinary exit would fault on the pages, and so recall them.
+        mapping[:3] = b"new"
+        mapping.flush()
+    assert local.read_bytes() == b"new" + CAT.read_bytes()[3:]
