@@ -1,8 +1,8 @@
-# On Linux 6.12, a starved thread can cost mapped stores (open)
+# On Linux 6.12, a starved thread cost mapped stores
 
-**Found by** a reviewer of the code (a model). It was not reproduced, because it needs that kernel.
+**Found by** a reviewer of the code (a model).
 
-**Symptom.** If a thread in a truncation, `fsync` or `close` gets no processor for 250 ms during a recall, stores are lost, with an error.
+**Symptom.** If a thread in a truncation, `fsync` or `close` got no processor for 250 ms during a recall, stores were lost, with an error.
 
 **Confirmed in the source of 6.12.124.**
 
@@ -11,5 +11,11 @@
   so an invalidation returns while the copy is still queued.
 - Both callers hold the inode's lock, for which the mount therefore waits.
 
-**The 250 ms are the mount's, not the kernel's** (`kMaxWakeUpTime`). Without a limit, a recall would deadlock with an owner of that lock who waits for a page.
+**The 250 ms were the mount's, not the kernel's**. Without a limit, a recall would deadlock with an owner of that lock who waits for a page.
 A truncation now [drops the writable pages first](truncation-returns-early.md), which leaves `fsync` and `close` as the usual triggers.
+
+**Fix.** The mount asks the kernel instead of giving up. `fuse_direct_io` takes the inode's lock only if its range has a pending write-back, so every 250 ms another thread
+makes a direct read of the writable pages with a null buffer. The first that returns ends the wait. A mount that cannot open the file still gives up.
+
+**Test.** `test_a_thread_that_starves_in_fsync_loses_no_store` needs such a kernel. With the mounts on Debian's 6.12.124 under QEMU and the servers outside, it failed on 0.3.0,
+where the other mount also read an old byte, and passed with the fix. Each ran once.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 
 #include <atomic>
@@ -16,6 +17,7 @@ namespace {
 // The kernel changes a size first and then locks pages, so a call that has not returned may have had its effect.
 constexpr Duration kSizeCheckInterval = 200us;
 constexpr Duration kWriteCheckInterval = 5ms;
+constexpr uint64_t kMaxReadLength = kGiB;  // The kernel shortens a read to just under 2 GiB.
 
 // Calls statx(2) with `sync_flag` on `file`. Returns zeros on failure.
 struct statx read_attributes(const UniqueDescriptor& file, int sync_flag) {
@@ -72,6 +74,18 @@ void KernelNotifier::probe_inode_lock(InodeId inode, std::function<void()> on_co
   const auto probe = [inode](int device) {
     char empty_name = 0;
     send_notification(device, FUSE_NOTIFY_INVAL_ENTRY, fuse_notify_inval_entry_out{.parent = inode}, {&empty_name, 1});
+  };
+  threads_->start(probe, std::move(on_completion));
+}
+
+// A direct read waits for the write-backs in its range. Its buffer is null, so it then fails without a request.
+void KernelNotifier::probe_write_backs(InodeId inode, std::vector<Range> ranges, std::function<void()> on_completion) {
+  const auto probe = [opener = make_opener(inode), ranges = std::move(ranges)](int) {
+    const UniqueDescriptor file = opener.open(O_RDONLY | O_NONBLOCK);
+    for (const Range range : ranges) {
+      for (uint64_t offset = range.begin; offset < range.end; offset += kMaxReadLength)
+        ::syscall(SYS_pread64, file.get(), nullptr, std::min(range.end - offset, kMaxReadLength), offset);
+    }
   };
   threads_->start(probe, std::move(on_completion));
 }

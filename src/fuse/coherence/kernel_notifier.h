@@ -30,6 +30,10 @@ class KernelNotifier {
   // Takes and releases the inode's lock, and then calls `on_completion`. Recent kernels skip the lock.
   void probe_inode_lock(InodeId inode, std::function<void()> on_completion);
 
+  // Calls `on_completion` once the kernel has no queued or running write-back in `ranges`, or if the file cannot be
+  // opened. Only if it has one, this waits for the inode's lock, whose owner may then wait for the caller.
+  void probe_write_backs(InodeId inode, std::vector<Range> ranges, std::function<void()> on_completion);
+
   // Runs `function`, which may wait for a reply of this mount, like a NotifierThreads::Job.
   Task<> run_function(std::function<void()> function) {
     return threads_->run([function = std::move(function)](int) { function(); });

@@ -5,9 +5,9 @@
 namespace dcfs::fuse {
 namespace {
 
-// A thread that keeps an inode locked for longer than this after its reply is waiting for something else, such as a
-// page whose read waits for the recall.
-constexpr Duration kMaxWakeUpTime = 250ms;
+// The owner of an inode's lock may be waiting for a page whose read waits for the recall. So a probe that has waited
+// for that lock this long is followed by another, which needs it only if a write-back is still pending.
+constexpr Duration kProbeInterval = 250ms;
 
 }  // namespace
 
@@ -109,22 +109,28 @@ Task<> PageCache::invalidate_pages(InodeId inode, Range range, bool may_be_dirty
   if (!may_be_dirty) co_return co_await notifier_.invalidate_pages(inode, range);
   truncations_.notify_invalidation();
   co_await notifier_.invalidate_pages(inode, range);
-  co_await wait_until_write_backs_unblocked(inode);
+  co_await wait_until_write_backs_unblocked(inode, range);
   co_await wait_for_write_backs(inode);
 }
 
 // A truncation, fsync or close blocks the sending of write-backs for a part of the time in which it locks the inode.
-Task<> PageCache::wait_until_write_backs_unblocked(InodeId inode) {
+Task<> PageCache::wait_until_write_backs_unblocked(InodeId inode, Range range) {
   if (locked_inodes_.contains(inode)) co_return;
-  const auto was_unlocked = std::make_shared<bool>(false);
-  notifier_.probe_inode_lock(inode, [this, was_unlocked] {
-    *was_unlocked = true;
+  const auto is_unblocked = std::make_shared<bool>(false);
+  const auto record_unblocked = [this, is_unblocked] {
+    *is_unblocked = true;
     changed_.notify_all();
-  });
+  };
+  notifier_.probe_inode_lock(inode, record_unblocked);
   co_await wait_for_write_backs(inode);
   co_await truncations_.wait_for_reply(inode);
-  const TimePoint deadline = get_time() + kMaxWakeUpTime;
-  while (!*was_unlocked && !locked_inodes_.contains(inode) && co_await changed_.wait_until(deadline)) {
+  // By then the shard has revoked the lease.
+  const TimePoint deadline = get_time() + timeouts::kNoProgressTimeout;
+  TimePoint probe_time = get_time() + kProbeInterval;
+  while (!*is_unblocked && !locked_inodes_.contains(inode) && get_time() < deadline) {
+    if (co_await changed_.wait_until(probe_time)) continue;
+    notifier_.probe_write_backs(inode, records_.list_writable_ranges(inode, range), record_unblocked);
+    probe_time = get_time() + kProbeInterval;
   }
 }
 

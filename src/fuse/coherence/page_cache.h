@@ -65,7 +65,7 @@ class PageCache : public KernelCache {
   void publish_deadline();
   Task<> publish_deadlines_periodically();
   Task<> wait_for_write_backs(InodeId inode);
-  Task<> wait_until_write_backs_unblocked(InodeId inode);
+  Task<> wait_until_write_backs_unblocked(InodeId inode, Range range);
 
   FileSystem& file_system_;
   Channel& channel_;

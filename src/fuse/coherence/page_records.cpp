@@ -47,6 +47,17 @@ void PageRecords::remove_pages(InodeId inode, Range range) {
   }
 }
 
+std::vector<Range> PageRecords::list_writable_ranges(InodeId inode, Range range) const {
+  std::vector<Range> ranges;
+  const auto end = page_indexes_.lower_bound({inode + 1, 0});
+  for (auto entry = page_indexes_.upper_bound({inode, range.begin}); entry != end; ++entry) {
+    const SupervisorMemory::Record& record = memory_->get_records()[entry->second];
+    if (record.kind == Kind::kWritablePages && get_range(record).overlaps(range))
+      ranges.push_back(get_range(record).intersect(range));
+  }
+  return ranges;
+}
+
 size_t PageRecords::add_record(Kind kind, InodeId inode, Range range) {
   if (unused_indexes_.empty()) {
     if (next_index_ == memory_->get_records().size()) {

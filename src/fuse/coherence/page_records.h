@@ -27,6 +27,8 @@ class PageRecords {
   void set_open(InodeId inode, bool is_open);
   void add_pages(InodeId inode, Range range, bool is_writable);
   void remove_pages(InodeId inode, Range range);
+  // Returns the parts of `range` in which the kernel may have writable pages.
+  std::vector<Range> list_writable_ranges(InodeId inode, Range range) const;
   void set_invalidation_deadline(TimePoint deadline) { memory_->get_header().invalidation_deadline = deadline; }
 
  private:
