@@ -41,4 +41,9 @@ The longest `stat` during the event, on 32 cores at a load average of about 100,
 | None | 55 to 301 ms in 5 runs | 56 to 71 ms in 4 runs |
 | 20,000 | 92 to 151 ms in 3 runs | 65 to 198 ms in 3 runs |
 
+The cost for ordinary calls is below the noise of that machine. In six alternating runs, 0.3.0 and this version took 37 to 146 and 33 to 150 us for `stat`,
+28 to 56 and 29 to 47 us for a 4 KiB `write`, and 9.3 to 15 and 9.9 to 17 us for a cached 4 KiB `read`.
+
+The audit scenario `mount_takeovers` checked 82,364 calls during 48 upgrades and 8 crashes. No result was wrong, and 14 calls failed, all on the killed mount.
+
 No older kernel was run. The tests also run with `readonly_mmap` and `loop_syncfs`, which select the paths of those kernels.

@@ -8,6 +8,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import sys
@@ -219,6 +220,22 @@ class Audit:
                 self.inject_two_faults(workload)
                 if self.random.random() < 0.4:
                     self.fail_fragile_client()
+
+    def run_mount_takeovers(self):
+        """Upgrades the mounts whose calls must not fail, and kills the process of the other one."""
+        self.cluster.restarts_mounts = True
+        self.create_cluster()
+        with self.run_workload():
+            log_path = self.cluster.directory / "logs" / f"{self.mounts[-1].name}.log"
+            deadline = time.monotonic() + self.options.duration
+            while time.monotonic() < deadline:
+                log("crash of a mount")
+                process_ids = re.findall(r"process (\d+) has (?:mounted|restarted)", log_path.read_text())
+                harness.kill_processes([int(process_ids[-1])])
+                for mount_point in 2 * self.mounts:
+                    time.sleep(1.1)
+                    result = harness.run_dcfs("mount", "--upgrade", mount_point, check=False)
+                    self.expect(result.returncode == 0, f"upgrade of {mount_point.name} {result.stderr}")
 
     def run_flapping(self):
         self.create_cluster(grace_period="60s")
@@ -534,7 +551,7 @@ def run_scenario(audit_class):
     parser.add_argument("--base-port", type=int, default=7000)
     parser.add_argument("--servers", type=int, default=14)
     parser.add_argument("--racks", type=int, default=0)
-    parser.add_argument("--duration", type=float, default=300, help="of random_faults, in seconds")
+    parser.add_argument("--duration", type=float, default=300, help="of random_faults and mount_takeovers, in seconds")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--cluster-arguments", default="", help="further flags of `dcfs cluster up`")
     options = parser.parse_args()
