@@ -426,6 +426,8 @@ void CachedSizes::record_write(InodeId inode, uint64_t end, bool may_append) {
                               (end > file->min_size || file->notification_mutex.get_used_units() > 0);
   file->append_offsets.remove_below(end);
   if (may_raise_size || may_append) file->append_offsets.add(end);
+  // Another client has truncated the file since this write, whose reply still raises the kernel's size.
+  if (end > get_size(inode)) file->min_epoch_offset = UINT64_MAX;
   start_pruning_append_offsets(inode, file);
 }
 
