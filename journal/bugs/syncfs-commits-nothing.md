@@ -29,9 +29,19 @@ commits before it answers a write to it.
 - `FUSE_SYNCFS` stays in use where it exists, although one mechanism would be less code. `sync_blockdev` reports an error by testing and clearing one bit, so of concurrent calls only one gets it,
   and the loop device turns `ENOSPC` into `EIO`.
 
-**Still open** for other users, and without `/dev/loop-control`:
-`test_syncfs_commits_buffered_writes_on_a_mount_without_a_block_device`. No request reaches such a mount, so it cannot give an error either.
+**Concurrent calls**, found by a tester (a model). With the loop device, 6 of 12 threads had `syncfs` succeed for bytes that a killed mount had lost. The call has a second source of errors, `s_wb_err`, which each
+open file description sees once (`SYSCALL_DEFINE1(syncfs)` in fs/sync.c). The loop device's error goes to the superblock of the block devices instead. For FUSE only `mapping_set_error` sets it, chiefly from `fuse_writepage_end`.
+So before the device's write fails, the mount dirties a page of a hidden file and fails its write-back. After the mount's death the supervisor does that, while it keeps the device's write pending.
 
+- Threads that share one open file description get one error between them, as on ext4: `errseq_check_and_advance` has one cursor for each.
+- If the supervisor is killed too, no process is left to record the error. A page that is dirty beforehand would do it, but its mapping would make `umount` fail, or keep the superblock alive. That was not built.
+
+**Still open** for other users, and without `/dev/loop-control`:
+`test_syncfs_commits_buffered_writes_on_a_mount_without_a_block_device`. No request reaches such a mount, so it cannot answer the call with an error either.
+
+- In 6.1 and 6.12, `sync_filesystem` (fs/sync.c) has three steps. `fuse_sync_fs` returns 0 unless `fc->sync_fs` is set, `sync_blockdev` has no device, and `sync_inodes_sb` writes only dirty inodes.
+  It does not wait for the daemon either, because the write-back of a page ends once FUSE has copied it.
+- `s_wb_err` could give an error, but only if it is set before the call, and so at each buffered write. Nothing clears it after the commit, so `syncfs` would also fail when all data is durable. That was not built.
 - `FUSE_HAS_SYNCFS` (protocol 7.47) will make the loop device unnecessary for root. Linux 7.3 offers 7.46, so code for it could not be tested.
 - A dirty page of the mount's own does not help: `sync_inodes_sb` does not wait for a superblock with `SB_I_NO_DATA_INTEGRITY`, which FUSE sets. An inode
   becomes dirty only with the write-back cache, under which the kernel ignores the sizes in replies.

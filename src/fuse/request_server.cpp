@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "common/mount_privileges.h"
 #include "fuse/restart/request_replay.h"
+#include "fuse/transport/superblock_error.h"
 #include "fuse/upgrade/mount_tables.h"
 
 namespace dcfs::fuse {
@@ -39,6 +40,12 @@ Group& unwrap_group(Group& group) {
 template <typename Group>
 Group& unwrap_group(std::optional<Group>& group) {
   return *group;
+}
+
+Task<> report_to_all_syncfs_calls(KernelNotifier& notifier, MountPoint mount_point) {
+  const auto status = std::make_shared<Status>();
+  co_await notifier.run_function([status, mount_point] { *status = record_superblock_error(mount_point); });
+  if (!status->is_ok()) DCFS_LOG_WARNING("concurrent syncfs calls can miss an error: {}", status->get_message());
 }
 
 RequestServer& get_server(fuse_req_t request) { return *static_cast<RequestServer*>(Channel::get_context(request)); }
@@ -112,7 +119,11 @@ Task<Status> RequestServer::serve() {
   });
   if (SyncDevice* device = channel_->get_sync_device()) {
     // The kernel keeps an error until a syncfs(2) has returned it.
-    receiver.spawn(device->serve([this] { return files_->commit_all(/*thread=*/0, /*is_result_seen=*/true); }));
+    receiver.spawn(device->serve([this]() -> Task<Status> {
+      const Status status = co_await files_->commit_all(/*thread=*/0, /*is_result_seen=*/true);
+      if (!status.is_ok()) co_await report_to_all_syncfs_calls(state_->notifier, channel_->get_mount_point());
+      co_return status;
+    }));
   }
   co_await is_stopped_.wait();
   channel_->get_restart_memory().get_header().is_restartable = false;

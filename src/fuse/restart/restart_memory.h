@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <climits>
 #include <memory>
 
 #include "common/files.h"
@@ -25,6 +26,9 @@ class RestartMemory {
     std::array<TimePoint, 10> restart_times;  // The latest ones, in ascending order.
     uint64_t mount_size;
     std::array<char, 256 * kKiB> mount;  // An encoded InheritedMount.
+    // Set only for a mount with a SyncDevice.
+    dev_t mount_device;
+    std::array<char, PATH_MAX> mount_path;
   };
 
   static Result<RestartMemory> create();

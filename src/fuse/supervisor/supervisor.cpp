@@ -14,6 +14,7 @@
 #include "common/timeouts.h"
 #include "fuse/coherence/parallel_invalidation.h"
 #include "fuse/procfs/descriptor_table.h"
+#include "fuse/transport/superblock_error.h"
 #include "fuse/upgrade/inherited_mount.h"
 
 namespace dcfs::fuse {
@@ -35,12 +36,30 @@ void fail_requests(int device, int end_pipe) {
   std::array<pollfd, 2> entries{{{.fd = end_pipe}, {.fd = device, .events = POLLIN}}};
   while (::poll(entries.data(), entries.size(), -1) >= 0 && entries[0].revents == 0) {
     if (::read(device, request.data(), std::span(request).size_bytes()) > 0) {
+      if (const std::optional<std::string> reply = make_standalone_reply(request.front())) {
+        std::ignore = ::write(device, reply->data(), reply->size());
+        continue;
+      }
       const fuse_out_header reply{.len = sizeof(reply), .error = -ENOTCONN, .unique = request.front().unique};
       std::ignore = ::write(device, &reply, sizeof(reply));  // Some requests take no reply.
     } else if (errno != EAGAIN) {
       return;
     }
   }
+}
+
+// Call it before the pending write of the SyncDevice fails, which only one of the concurrent calls would see.
+Status fail_all_syncfs_calls(int device, const RestartMemory::Header& header) {
+  if (header.mount_device == 0 || wait_for_hang_up(device, 0s)) return {};
+  UniqueDescriptor end_reader;
+  UniqueDescriptor end_writer;
+  DCFS_RETURN_IF_ERROR(create_pipe(end_reader, end_writer));
+  std::future<Status> result = std::async(std::launch::async, [&] {
+    const UniqueDescriptor writer = std::move(end_writer);
+    return record_superblock_error(MountPoint(header.mount_path.data(), header.mount_device));
+  });
+  fail_requests(device, end_reader.get());
+  return result.get();
 }
 
 // Invalidates the recorded pages whenever their deadline has passed, and for a last time when `lifetime` hangs up. The
@@ -146,7 +165,10 @@ Status run_supervisor(const SupervisorDescriptors& descriptors) {
   is_responsible = restart_after_each_crash(device, lifetime, memory_file, restart_memory);
   end_writer = UniqueDescriptor();
   // This fails the requests that the mount has read, unless another supervisor has the same descriptors.
-  for (const int descriptor : std::span(descriptors).subspan(5)) ::close(descriptor);
+  ::close(descriptors.at(5));
+  // It fails after each lazy unmount, which is also how a mount stops.
+  if (is_responsible) std::ignore = fail_all_syncfs_calls(device, restart_memory.get_header());
+  for (const int descriptor : std::span(descriptors).subspan(6)) ::close(descriptor);
   if (!is_responsible) return invalidation.get();
   for (const int end_pipe : {invalidation_reader.get(), completions}) fail_requests(device, end_pipe);
   return invalidation.get();

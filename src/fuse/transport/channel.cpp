@@ -17,6 +17,7 @@
 #include "fuse/restart/request_slots.h"
 #include "fuse/transport/block_mount.h"
 #include "fuse/transport/loop_device.h"
+#include "fuse/transport/superblock_error.h"
 #include "runtime/async/executor.h"
 
 namespace dcfs::fuse {
@@ -135,6 +136,8 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const Ke
     return make_system_error(errno, "cannot configure /dev/fuse");
   }
   if (!sync_device_) return {};
+  restart_memory_.get_header().mount_device = mount_point_.get_device();
+  mount_point_.get_path().native().copy(restart_memory_.get_header().mount_path.data(), PATH_MAX - 1);
   release_responder_.emplace(
       get_descriptor(), get_receive_buffer_size() - kRequestOffset, [this] { std::ignore = dispatch_request(); },
       request_slots_);
@@ -286,6 +289,10 @@ void Channel::process_request(std::span<char> bytes) {
     header->opcode = FUSE_FSYNCDIR;
     request.size = header->len = sizeof(fuse_in_header) + sizeof(fuse_fsync_in);
     std::memset(header + 1, 0, sizeof(fuse_fsync_in));
+  } else if (std::optional<std::string> reply = make_hidden_file_reply(*header)) {
+    std::array segments{iovec{reply->data(), reply->size()}};
+    write_reply(segments);
+    return;
   }
   fuse_session_process_buf(session_, &request);
 }

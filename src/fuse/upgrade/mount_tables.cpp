@@ -201,6 +201,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     const auto listing = std::make_shared<DirectoryOperations::Listing>();
     listing->positions.recover(issued_count, {names.begin(), names.end()});
     directories.listings_[record.ids[0]] = listing;
+    directories.state_.nodes.try_add_handle(node, /*thread=*/0);
     directories.next_handle_ = std::max(directories.next_handle_, record.ids[0] + 1);
   }
 

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import select
@@ -10,6 +11,8 @@ import signal
 import struct
 import subprocess
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -105,6 +108,40 @@ def test_syncfs_reports_the_lost_writes_of_a_process_that_has_exited_once(prepar
         wait_until(lambda: run_command("sync", "--file-system", paused_mount, check=False).returncode == 0)
     with open(paused_mount / "file", "rb") as file, expect_errno(errno.EIO) if is_lost else contextlib.nullcontext():
         os.fsync(file)
+
+
+def test_all_concurrent_syncfs_calls_fail_when_the_mount_is_killed(cluster):
+    mount, thread_count = cluster.mount(), 6
+    descriptors = [os.open(mount / f"file{index}", os.O_CREAT | os.O_WRONLY) for index in range(thread_count)]
+    sync_file_system(descriptors[0])  # With loop_syncfs, a recent kernel sends FUSE_SYNCFS only for the first call.
+    for descriptor in descriptors:
+        os.write(descriptor, b"data")
+    with ThreadPoolExecutor(thread_count) as pool:
+        cluster.mount_processes[mount].send_signal(signal.SIGSTOP)
+        os.waitpid(cluster.mount_processes[mount].pid, os.WUNTRACED)
+        calls = [pool.submit(sync_file_system, descriptor) for descriptor in descriptors]
+        time.sleep(0.3)
+        cluster.mount_processes[mount].kill()
+    for descriptor in descriptors:
+        with contextlib.suppress(OSError):
+            os.close(descriptor)
+    assert [isinstance(call.exception(), OSError) for call in calls] == [True] * thread_count
+
+
+def test_all_concurrent_syncfs_calls_report_a_loss(cluster, mounts):
+    first, second = mounts
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(6) as pool:
+        directories = [stack.enter_context(open_descriptor(first, os.O_RDONLY)) for _ in range(6)]
+        locked_descriptor = os.open(first / "file", os.O_CREAT | os.O_WRONLY)
+        stack.callback(LIBC.close, locked_descriptor)
+        fcntl.flock(locked_descriptor, fcntl.LOCK_EX)
+        with cluster.pause_mount(first), open_descriptor(second / "file", os.O_WRONLY) as descriptor:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        wait_until(lambda: LIBC.write(locked_descriptor, b"x", 1) < 0)
+        with cluster.pause_mount(first):
+            calls = [pool.submit(sync_file_system, directory) for directory in directories]
+            time.sleep(0.3)
+    assert [isinstance(call.exception(), OSError) for call in calls] == [True] * len(calls)
 
 
 def test_the_loop_device_of_a_mount_ends_with_it(cluster):
