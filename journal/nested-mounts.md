@@ -42,6 +42,7 @@ The second row is the search of `/proc`. `NS_MNT_GET_NEXT` and `listmount` would
 ## What remains
 
 - `d_splice_alias` moves only directories, so a mount on a file cannot follow the rename of that file.
+- A crash loses the locations. The successor looks up each mount point again, which is too late for a rename during the restart.
 - A namespace without a process that the mount may trace is not found.
 
 Tests: `tests/cluster/mount/test_nested_mounts.py`.

@@ -108,6 +108,12 @@ InodeId NestedMounts::resolve_temporary_name(const Location& location, pid_t thr
   return entry != temporary_entries_.end() && is_own_thread(thread) ? nodes_.get_inode(entry->second) : 0;
 }
 
+Task<> NestedMounts::recover_entries() {
+  const MountPointPaths paths = co_await list_on_thread(notifier_, list_all_mount_points, mount_point_.get_device());
+  for (const std::filesystem::path& path : paths) co_await look_up_path(path);
+  if (!paths.empty()) co_await refresh_entries();
+}
+
 Task<> NestedMounts::refresh_entries() {
   const Semaphore::Permit lock = co_await refresh_mutex_.acquire();
   std::erase_if(pending_moves_,
@@ -169,7 +175,7 @@ Task<bool> NestedMounts::is_removed(NodeId node) {
 }
 
 Task<bool> NestedMounts::wait_for_relocation() {
-  if (!std::exchange(is_relocating_, true)) relocations_.spawn(relocate_entries());
+  if (!std::exchange(is_relocating_, true)) tasks_.spawn(relocate_entries());
   co_return co_await relocation_finished_.wait_until(get_time() + options_.relocation_timeout);
 }
 

@@ -33,6 +33,8 @@ class NestedMounts {
         mount_point_(std::move(mount_point)),
         options_(options) {}
 
+  // After a crash, which loses the locations of all nodes: starts to look up the path of each mount point.
+  void start_recovery() { tasks_.spawn(recover_entries()); }
   // For each GETATTR of a directory, which a path walk sends before it takes the next entry from the kernel's cache.
   // Relocates the protected entries in `directory` that another client has moved.
   Task<> prepare_walk(NodeId directory, pid_t thread);
@@ -59,6 +61,7 @@ class NestedMounts {
 
   // Reads the protected entries from the mount tables of all namespaces.
   Task<> refresh_entries();
+  Task<> recover_entries();
   // Returns the protected entries that are known not to match their names: all, or those in `parent`.
   Task<Entries> list_moved_entries(std::optional<NodeId> parent);
   Task<bool> is_removed(NodeId node);
@@ -86,7 +89,7 @@ class NestedMounts {
   Semaphore refresh_mutex_{1};
   bool is_relocating_ = false;
   Condition relocation_finished_;
-  TaskScope relocations_;
+  TaskScope tasks_;
 };
 
 }  // namespace dcfs::fuse

@@ -55,6 +55,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
       if (file.flags.is_writable) state.truncation_guard.add_writable_handle(file.inode);
     }
     server.file_system_.recover_from_crash(kernel);
+    state.nested_mounts.start_recovery();
     start_tasks(server);
     for (const auto& [inode, file] : state.truncation_guard.files_) {
       state.sizes.files_.at(inode)->append_offsets.untracked_end_ = UINT64_MAX;

@@ -3,11 +3,13 @@
 import contextlib
 import os
 import subprocess
+import time
 
 import pytest
-from harness import run_command
+from harness import Cluster, run_command
 from system_calls import RENAME_EXCHANGE, rename_with_flags, requires_root
 from test_mapping_races import repeat_in_child
+from test_mount_restart import crash_and_restart
 
 pytestmark = requires_root
 
@@ -15,6 +17,11 @@ pytestmark = requires_root
 def list_mount_points(mount):
     paths = run_command("findmnt", "--list", "--noheadings", "--output=TARGET").stdout.splitlines()
     return sorted(path.removeprefix(f"{mount}/") for path in paths if path.startswith(f"{mount}/"))
+
+
+@pytest.fixture(autouse=True)
+def enable_restarts(monkeypatch):
+    monkeypatch.setattr(Cluster, "restarts_mounts", True)
 
 
 @pytest.fixture
@@ -47,6 +54,16 @@ def test_a_nested_mount_follows_a_rename_by_another_mount(mounts, mount_volume, 
     assert not (second / source).exists()
     assert list_mount_points(second) == [mount_point]
     assert (second / mount_point).is_mount()
+
+
+def test_a_nested_mount_follows_a_rename_after_a_restart(mounts, mount_volume):
+    first, second = mounts
+    mount_volume("old/volume")
+    crash_and_restart(second)
+    time.sleep(2)  # The successor looks up the mount point in the background.
+    (first / "old").rename(first / "new")
+    assert not (second / "old").exists()
+    assert list_mount_points(second) == ["new/volume"]
 
 
 def test_nested_mounts_follow_an_exchange_by_another_mount(mounts, mount_volume):
