@@ -11,14 +11,15 @@ namespace dcfs::client {
 
 // The values are part of the state format: append only. Each comment names the ids of the key.
 enum class RestartRecord : uint8_t {
-  kSession,          // The shard.
-  kFile,             // The inode.
-  kUnseenLoss,       // The inode.
-  kLock,             // The inode, the owner and is_flock.
-  kNode,             // The kernel's node.
-  kFileHandle,       // The handle.
-  kDirectoryHandle,  // The handle.
-  kLockOwner,        // The inode, the handle and the owner.
+  kSession,            // The shard.
+  kFile,               // The inode.
+  kUnseenLoss,         // The inode.
+  kLock,               // The inode, the owner and is_flock.
+  kNode,               // The kernel's node.
+  kFileHandle,         // The handle.
+  kDirectoryHandle,    // The handle.
+  kLockOwner,          // The inode, the handle and the owner.
+  kDirectoryLocation,  // The kernel's node.
 };
 
 struct RestartKey {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/upgrade/restart_log.h"
+
 namespace dcfs::fuse {
 namespace {
 
@@ -131,6 +133,7 @@ void DirectoryNodes::remove_references(NodeId node, uint64_t count) {
   entry->second.reference_count -= std::min(count, entry->second.reference_count);
   if (entry->second.reference_count > 0) return;
   clear_location(node);
+  if (restart_log_ != nullptr) restart_log_->erase({client::RestartRecord::kDirectoryLocation, {node}});
   if (const auto alias = aliases_.find(entry->second.inode); alias != aliases_.end() && alias->second == node) {
     aliases_.erase(alias);
   }
@@ -192,7 +195,11 @@ void DirectoryNodes::set_location(NodeId node, const Location& location) {
     clear_location(node);
     current = location;
   }
-  if (std::exchange(nodes_by_location_[location], node) != node) nodes_.at(node).location_version = ++version_count_;
+  if (std::exchange(nodes_by_location_[location], node) == node) return;
+  nodes_.at(node).location_version = ++version_count_;
+  if (restart_log_ == nullptr) return;
+  restart_log_->put({client::RestartRecord::kDirectoryLocation, {node}}, location.parent, location.name, version_count_,
+                    get_shared_node(get_inode(node)) == node);
 }
 
 void DirectoryNodes::clear_location(NodeId node) {

@@ -9,6 +9,10 @@
 
 #include "common/ids.h"
 
+namespace dcfs::client {
+class RestartLog;
+}
+
 namespace dcfs::fuse {
 
 // The kernel's identifier of an inode. It is the inode id, except for an alias from DirectoryNodes.
@@ -36,6 +40,8 @@ class DirectoryNodes {
     bool is_transient = false;  // The call keeps no reference to the entry, and may prevent its move.
     NodeId required_node = 0;   // If set, the reply names this node, even if the call then gets ESTALE.
   };
+
+  explicit DirectoryNodes(client::RestartLog* restart_log = nullptr) : restart_log_(restart_log) {}
 
   InodeId get_inode(NodeId node) const;
   bool contains(NodeId node) const { return node == kRootInode || nodes_.contains(node); }
@@ -112,6 +118,7 @@ class DirectoryNodes {
   void set_location(NodeId node, const Location& location);
   void clear_location(NodeId node);
 
+  client::RestartLog* restart_log_;  // Optional.
   std::unordered_map<NodeId, Node> nodes_;
   std::unordered_map<InodeId, NodeId> aliases_;  // The shared one of each directory that has one.
   std::map<Location, NodeId> nodes_by_location_;

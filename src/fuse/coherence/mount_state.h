@@ -18,6 +18,7 @@ struct MountState {
             channel.get_mount_point().get_device(),
             [&file_system](FileHandle handle) { return file_system.check_readable(handle).is_ok(); })),
         openers(std::move(opener_ids)),
+        nodes(&file_system.get_restart_log()),
         notifier(std::move(threads), channel.get_mount_point(), openers),
         sizes(file_system, notifier),
         ownerships(notifier, file_system.get_restart_log()),

@@ -38,6 +38,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     const client::RestartLog& log = server.file_system_.get_restart_log();
     MountState& state = server.state_.value();
     for (const auto& record : log.list_entries(kNode)) recover_node(state, record);
+    recover_locations(state, log.list_entries(kDirectoryLocation));
     for (const auto& record : log.list_entries(kDirectoryHandle)) recover_stream(server.directories_.value(), record);
     for (const auto& record : log.list_entries(kLockOwner)) {
       const auto [inode, handle, owner] = record.ids;
@@ -181,7 +182,27 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     return file;
   }
 
-  // A directory has no location until its next lookup, as if the kernel had not cached it.
+  // Of several nodes with one location or one directory, the one with the latest version is in use.
+  static void recover_locations(MountState& state, const std::vector<client::RestartLog::Entry>& records) {
+    DirectoryNodes& nodes = state.nodes;
+    std::set<std::tuple<uint64_t, NodeId, bool>> versions;
+    for (const client::RestartLog::Entry& record : records) {
+      const auto cached = state.ownerships.nodes_.find(record.ids[0]);
+      if (cached == state.ownerships.nodes_.end()) continue;  // The crash has preceded the reply.
+      DirectoryNodes::Node& node = nodes.nodes_[cached->first];
+      node.inode = cached->second.inode;
+      node.reference_count = cached->second.reference_count;
+      bool is_shared = false;
+      record.decode(node.location.parent, node.location.name, node.location_version, is_shared);
+      versions.emplace(node.location_version, cached->first, is_shared);
+    }
+    for (const auto& [version, id, is_shared] : versions) {
+      nodes.version_count_ = version;
+      nodes.nodes_by_location_[nodes.nodes_.at(id).location] = id;
+      if (is_shared) nodes.restore_shared_node(id);
+    }
+  }
+
   static void recover_node(MountState& state, const client::RestartLog::Entry& record) {
     const NodeId id = record.ids[0];
     KernelOwnerships::Node& node = state.ownerships.nodes_[id];

@@ -18,6 +18,7 @@ from system_calls import (
     expect_errno,
     in_each_kernel_mode,
     open_descriptor,
+    requires_root,
     sync_file_system,
 )
 from test_mappings import is_loadable, map_file, repeat_for, run_concurrently, write_synced
@@ -227,6 +228,18 @@ def test_under_load_no_read_fails_and_no_write_is_lost_silently(mounts):
     assert {(second / f"file-{index}").read_bytes() for index in file_indexes} == {data[: 64 * BLOCK_SIZE]}
     assert set(map(str, directory_indexes)) <= set(os.listdir(second / "directories"))
     assert os.listdir(first / "directories") == os.listdir(second / "directories")
+
+
+@requires_root
+def test_a_nested_mount_follows_a_remote_rename_after_a_restart(mounts):
+    first, second = mounts
+    (first / "old/nested").mkdir(parents=True)
+    run_command("mount", "-t", "tmpfs", "none", first / "old/nested")  # The lazy unmount of `first` ends it.
+    (first / "old/nested/file").touch()
+    crash_and_restart(first)
+    (second / "old").rename(second / "new")
+    assert not (first / "old").exists()
+    assert (first / "new/nested/file").exists()
 
 
 def test_a_mount_that_keeps_crashing_ends(cluster):
