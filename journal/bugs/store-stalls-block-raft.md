@@ -5,5 +5,5 @@
 - **Cause.** RocksDB's write stalls, and syncs that had been fast so far, ran on the event loop.
 - **Fix.** Write stalls are off, and every sync runs on a worker ([store-faults.md](../store-faults.md#stalls)).
 - **Cost.** The gain of syncs under 100 µs on the event loop.
-- **Still open.** Reads that miss the cache still run on the event loop.
+- **Reads** that miss the cache are [prefetched](../store-prefetch.md).
 - **Test.** None stalls a real store.

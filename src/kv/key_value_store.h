@@ -20,12 +20,19 @@ namespace dcfs {
 class KeyValueReader {
  public:
   using Visitor = std::function<bool(std::string_view key, std::string_view value)>;
+  using ReadFunction = std::function<void(const KeyValueReader&)>;
 
   virtual ~KeyValueReader() = default;
 
   virtual std::optional<std::string> get(std::string_view key) const = 0;
   // Visits the keys in [begin, end) in ascending order until `visitor` returns false. It must not modify the store.
   virtual void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const = 0;
+
+  // True if reads have recently waited for the disk, during which get() and scan() block the executor.
+  virtual bool needs_prefetch() const { return false; }
+  // Brings the keys that `function` reads into memory, without blocking the executor. `function` may run several times,
+  // on any thread and after a cancellation, so it must own what it uses. It may see old values and miss keys.
+  virtual Task<> prefetch(ReadFunction /*function*/) const { co_return; }
 };
 
 // An atomic update. Reads see its own writes.

@@ -10,13 +10,15 @@
 #include <future>
 #include <map>
 #include <mutex>
+#include <shared_mutex>
 
 #include "common/files.h"
 #include "common/units.h"
 #include "kv/empty_range_cache.h"
 #include "kv/key_value_store.h"
 #include "kv/rocksdb_file_system.h"
-#include "runtime/async/executor.h"
+#include "kv/rocksdb_prefetch.h"
+#include "runtime/async/synchronization.h"
 
 namespace dcfs {
 namespace {
@@ -36,6 +38,8 @@ constexpr size_t kMaxManifestSize = 16 * kMiB;
 constexpr uint64_t kMaxUnflushedMemtableCount = 5;
 constexpr uint64_t kMaxLevel0FileCount = 36;
 constexpr Duration kBacklogPollInterval = 10ms;
+// Half of an event loop's worker threads, so that syncs do not wait behind prefetches.
+constexpr uint64_t kMaxRunningPrefetchCount = 4;
 // A run of this many tombstones costs more than the seek that skips it.
 constexpr uint64_t kMinCachedTombstoneCount = 32;
 // A table in which nearly all of this many consecutive keys are tombstones is compacted at once.
@@ -163,15 +167,22 @@ struct Database {
     return std::stoull(value);
   }
 
+  void prefetch(const KeyValueReader::ReadFunction& function) {
+    const std::shared_lock lock(prefetch_mutex);
+    if (handle) function(raft::PrefetchReader(*handle, rocksdb::kReadAllTier, disk_reads));
+  }
+
   void close() {
-    const std::scoped_lock lock(mutex);
+    const std::scoped_lock lock(mutex, prefetch_mutex);
     handle.reset();
   }
 
   const std::shared_ptr<FailStopFileSystem> file_system = std::make_shared<FailStopFileSystem>();
   const std::unique_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(file_system);
-  std::mutex mutex;  // Keeps `handle` open during a sync.
+  std::mutex mutex;                  // Keeps `handle` open during a sync.
+  std::shared_mutex prefetch_mutex;  // The same for prefetches.
   std::unique_ptr<rocksdb::DB> handle;
+  raft::DiskReadDetector disk_reads;
   uint64_t batch_number = 0;
 };
 
@@ -283,15 +294,32 @@ Status probe_directory(const fs::path& directory) {
 
 class RocksDbStore : public KeyValueStore {
  public:
-  RocksDbStore(std::shared_ptr<Database> database, std::function<void()> start_close)
-      : database_(std::move(database)), start_close_(std::move(start_close)), reader_(*database_, nullptr) {}
+  RocksDbStore(std::shared_ptr<Database> database, std::function<void()> start_close, Semaphore& running_prefetches)
+      : database_(std::move(database)),
+        start_close_(std::move(start_close)),
+        running_prefetches_(running_prefetches),
+        reader_(*database_, nullptr) {}
   ~RocksDbStore() override { start_close_(); }
 
   Status get_status() const override { return database_->get_status(); }
-  std::optional<std::string> get(std::string_view key) const override { return reader_.get(key); }
+  std::optional<std::string> get(std::string_view key) const override {
+    const raft::DiskReadDetector::Measurement measurement(database_->disk_reads);
+    return reader_.get(key);
+  }
+
+  bool needs_prefetch() const override { return database_->disk_reads.has_recent_disk_read(); }
+
+  Task<> prefetch(ReadFunction function) const override {
+    const raft::PrefetchReader cache_reader(*database_->handle, rocksdb::kBlockCacheTier, database_->disk_reads);
+    function(cache_reader);
+    if (!cache_reader.has_missed()) co_return;
+    const Semaphore::Permit permit = co_await running_prefetches_.acquire();
+    co_await run_blocking([database = database_, function = std::move(function)] { database->prefetch(function); });
+  }
 
   // Skips the ranges that are known to be empty, and learns those in which it steps over many tombstones.
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override {
+    const raft::DiskReadDetector::Measurement measurement(database_->disk_reads);
     const uint64_t& tombstone_count = rocksdb::get_perf_context()->internal_delete_skipped_count;
     uint64_t earlier_tombstone_count = tombstone_count;
     std::string empty_begin(begin);  // The scan has found no key from here on.
@@ -361,6 +389,7 @@ class RocksDbStore : public KeyValueStore {
 
   std::shared_ptr<Database> database_;
   std::function<void()> start_close_;
+  Semaphore& running_prefetches_;
   Reader reader_;
   mutable raft::EmptyRangeCache empty_ranges_;
 };
@@ -395,7 +424,8 @@ class RocksDbEngine : public KeyValueEngine {
       needs_probe_ |= !database->get_status().is_ok();
       closes_[name] = std::async(std::launch::async, &Database::close, database);
     };
-    co_return std::unique_ptr<KeyValueStore>(std::make_unique<RocksDbStore>(database, start_close));
+    co_return std::unique_ptr<KeyValueStore>(
+        std::make_unique<RocksDbStore>(database, start_close, running_prefetches_));
   }
 
   Task<Status> delete_store(std::string name) override {
@@ -448,6 +478,7 @@ class RocksDbEngine : public KeyValueEngine {
   fs::path directory_;
   bool needs_probe_;
   rocksdb::Options options_ = make_options();
+  Semaphore running_prefetches_{kMaxRunningPrefetchCount};
   std::map<std::string, std::shared_future<void>> closes_;  // By store name. Their destructors wait.
 };
 

@@ -10,6 +10,12 @@ void PrefixReader::scan(std::string_view begin, std::string_view end, const Visi
   scan_store(begin, add_prefix(prefix_, end), visitor);
 }
 
+Task<> PrefixReader::prefetch(ReadFunction function) const {
+  return store_.prefetch([prefix = prefix_, function = std::move(function)](const KeyValueReader& store) {
+    function(PrefixReader(store, prefix));
+  });
+}
+
 void PrefixReader::scan_from(std::string_view begin, const Visitor& visitor) const {
   scan_store(begin, get_prefix_end(prefix_), visitor);
 }

@@ -13,6 +13,8 @@ class PrefixReader : public KeyValueReader {
 
   std::optional<std::string> get(std::string_view key) const override;
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override;
+  bool needs_prefetch() const override { return store_.needs_prefetch(); }
+  Task<> prefetch(ReadFunction function) const override;
   // Like scan, with no upper bound.
   void scan_from(std::string_view begin, const Visitor& visitor) const;
 
@@ -38,6 +40,8 @@ class StateCache : public KeyValueTransaction {
 
   std::optional<std::string> get(std::string_view key) const override;
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override;
+  bool needs_prefetch() const override { return state_.needs_prefetch(); }
+  Task<> prefetch(ReadFunction function) const override { return state_.prefetch(std::move(function)); }
   void put(std::string_view key, std::string_view value) override;
   void erase(std::string_view key) override;
 

@@ -11,6 +11,7 @@
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/handlers/participant.h"
 #include "metadata/leader/orphan_holders.h"
+#include "metadata/leader/prefetch.h"
 #include "metadata/state/apply.h"
 #include "raft/host/leader_call.h"
 
@@ -121,6 +122,8 @@ class ShardStateMachine final : public StateMachine {
 
 template <typename Method>
 metadata::Response<Method> run_call(Leadership& leadership, typename Method::Request& request) {
+  if (!kIsUrgent<Method> && leadership.get_state().needs_prefetch())
+    co_await metadata::prefetch_records(leadership.get_state(), request);
   if constexpr (std::same_as<Method, proto::AcquireWriteLease> || std::same_as<Method, proto::CreateInode>) {
     DCFS_CO_RETURN_IF_ERROR(metadata::check_may_acquire_write_lease(leadership, request.header().session_id()));
   }

@@ -1,8 +1,9 @@
 #include "simulation/simulated_key_value_engine.h"
 
 #include <deque>
+#include <set>
 
-#include "runtime/async/executor.h"
+#include "simulation/simulator.h"
 
 namespace dcfs {
 namespace {
@@ -49,6 +50,23 @@ class Snapshot : public KeyValueReader {
   Pairs pairs_;
 };
 
+// Appends the key of each get() to a list.
+class KeyRecorder : public KeyValueReader {
+ public:
+  KeyRecorder(const Pairs& pairs, std::vector<std::string>& keys) : pairs_(pairs), keys_(keys) {}
+
+  std::optional<std::string> get(std::string_view key) const override {
+    return get_value(pairs_, keys_.emplace_back(key));
+  }
+  void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override {
+    scan_pairs(pairs_, begin, end, visitor);
+  }
+
+ private:
+  const Pairs& pairs_;
+  std::vector<std::string>& keys_;
+};
+
 }  // namespace
 
 struct SimulatedKeyValueEngine::Contents {
@@ -67,7 +85,20 @@ class SimulatedKeyValueEngine::Store : public KeyValueStore {
   Status get_status() const override { return write_status_.is_ok() ? contents_->status : write_status_; }
 
   std::optional<std::string> get(std::string_view key) const override {
+    if (needs_prefetch() && cached_keys_.emplace(key).second)
+      dynamic_cast<SimulatedProcess&>(Executor::get_current()).consume_cpu(engine_.cold_read_latency_);
     return get_status().is_ok() ? get_value(contents_->pairs, key) : std::nullopt;
+  }
+
+  bool needs_prefetch() const override { return engine_.cold_read_latency_ > 0s; }
+
+  Task<> prefetch(ReadFunction function) const override {
+    std::vector<std::string> keys;
+    function(KeyRecorder(contents_->pairs, keys));
+    for (std::string& key : keys) {
+      if (!cached_keys_.contains(key)) co_await sleep_for(engine_.cold_read_latency_);
+      cached_keys_.insert(std::move(key));
+    }
   }
 
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override {
@@ -86,6 +117,7 @@ class SimulatedKeyValueEngine::Store : public KeyValueStore {
           pair = pairs.erase(pair);
         }
       } else {
+        if (needs_prefetch()) cached_keys_.insert(key);
         undo.emplace_back(key, get_value(pairs, key));
         set_value(pairs, key, kind == WriteBatch::Kind::kPut ? std::optional(operand) : std::nullopt);
       }
@@ -117,6 +149,7 @@ class SimulatedKeyValueEngine::Store : public KeyValueStore {
   SimulatedKeyValueEngine& engine_;
   std::shared_ptr<Contents> contents_;
   Status write_status_;
+  mutable std::set<std::string> cached_keys_;
 };
 
 SimulatedKeyValueEngine& SimulatedKeyValueEngine::operator=(const SimulatedKeyValueEngine& other) {

@@ -36,6 +36,8 @@ class SimulatedKeyValueEngine : public KeyValueEngine {
   // While the disk is full, opening a store fails with kNoSpace, and so does a write, which fails its store until that
   // is opened again.
   void set_full(bool is_full) { is_full_ = is_full; }
+  // From now on, the first get() of each key blocks its thread for `latency`, unless it was prefetched or written.
+  void set_cold_read_latency(Duration latency) { cold_read_latency_ = latency; }
 
  private:
   struct Contents;
@@ -43,6 +45,7 @@ class SimulatedKeyValueEngine : public KeyValueEngine {
 
   std::map<std::string, std::shared_ptr<Contents>> stores_;
   Duration extra_delay_{};
+  Duration cold_read_latency_{};
   uint64_t syncs_per_second_ = 0;
   TimePoint idle_time_;  // When the queue of syncs becomes empty.
   bool is_full_ = false;

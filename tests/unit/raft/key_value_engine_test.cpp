@@ -60,6 +60,32 @@ class EitherEngineTest : public EngineTest, public testing::WithParamInterface<b
 
 INSTANTIATE_TEST_SUITE_P(Engines, EitherEngineTest, testing::Bool());
 
+TEST_F(EngineTest, APrefetchRunsOnAWorkerOnlyWhileItsKeysAreOnTheDisk) {
+  auto store = *open_store(*rocksdb_engine);
+  for (int index = 0; index < 1000; ++index) put_value(*store, fmt::format("s{:04}", index), std::string(1000, 'v'));
+  ASSERT_TRUE(sync_store(*store).is_ok());
+  store.reset();
+  restart_engine();
+  store = *open_store(*rocksdb_engine);
+
+  const PrefixReader state(*store, 's');
+  // Returns the number of keys that each run of `count_keys` found.
+  const auto prefetch = [&](auto count_keys) {
+    std::vector<size_t> key_counts;
+    simulator.run_task(process, [&] {
+      return state.prefetch([&](const KeyValueReader& reader) { key_counts.push_back(count_keys(reader)); });
+    });
+    return key_counts;
+  };
+  const auto get_key = [](const KeyValueReader& reader) { return reader.get("0100") ? 1 : 0; };
+  EXPECT_THAT(prefetch(get_key), testing::ElementsAre(0, 1));
+  EXPECT_THAT(prefetch(get_key), testing::ElementsAre(1));
+  const auto scan_keys = [](const KeyValueReader& reader) { return read_pairs(reader, "0500", "0600").size(); };
+  EXPECT_THAT(prefetch(scan_keys), testing::ElementsAre(0, 100));
+  EXPECT_THAT(prefetch(scan_keys), testing::ElementsAre(100));
+  EXPECT_TRUE(store->get_status().is_ok());
+}
+
 TEST_P(EitherEngineTest, BatchesApplyInOrderAndSnapshotsDoNotChange) {
   auto store = *open_store(engine);
   for (const char* key : {"a", "b", "c", "d"}) put_value(*store, key, "old");

@@ -1,20 +1,21 @@
 // A read takes a claim, and then reads the state and grants its leases without suspending.
 #include <sys/stat.h>
 
+#include "common/timeouts.h"
 #include "metadata/leader/allocation_count.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/handlers/namespace_plan.h"
 #include "metadata/leader/handlers/participant.h"
+#include "metadata/leader/prefetch.h"
 #include "metadata/leader/recall.h"
+#include "metadata/leader/response_limits.h"
 #include "metadata/state/extents.h"
 
 namespace dcfs::metadata {
 namespace {
 
-constexpr int kMaxExtentsPerResponse = 4096;
-// A response with a lease is filled up to this many extents from beyond the requested range.
-constexpr int kPrefetchedExtentCount = 256;
-constexpr uint32_t kMaxEntriesPerResponse = 2048;
+// A listing that waits for the disk, because it was not prefetched, omits the remaining attributes after this time.
+constexpr Duration kMaxColdListingDuration = timeouts::kRaftHeartbeatInterval;
 
 // Returns nothing if the attributes cannot be had without waiting.
 std::optional<proto::LeasedAttributes> lease_child(Leadership& leadership, InodeId inode_id, SessionId session_id) {
@@ -152,6 +153,10 @@ Response<proto::ReadDirectory> read_state(Leadership& leadership, const proto::R
   const SessionId session_id = request.header().session_id();
   const InodeId directory_id = request.directory_id();
   co_await wait_for_listing_turn(leadership);
+  if (leadership.get_state().needs_prefetch()) {
+    co_await prefetch_listing(leadership.get_state(), request);
+    co_await wait_for_listing_turn(leadership);
+  }
   DCFS_CO_ASSIGN_OR_RETURN(const Claim claim,
                            co_await claim_for_query(leadership, directory_id, {.reads_all_entries = true}));
   DCFS_CO_ASSIGN_OR_RETURN(const auto directory, read_directory(leadership.get_state(), directory_id));
@@ -160,8 +165,7 @@ Response<proto::ReadDirectory> read_state(Leadership& leadership, const proto::R
   response.set_is_last(true);
   if (directory.entry_count() == 0) co_return response;
 
-  const int max_count = request.max_entry_count() == 0 ? kMaxEntriesPerResponse
-                                                       : std::min(request.max_entry_count(), kMaxEntriesPerResponse);
+  const int max_count = get_max_entry_count(request);
   leadership.get_state().scan(make_name_key(Table::kEntries, directory_id, request.after_name()) + '\0',
                               make_prefix_end(make_key(Table::kEntries, directory_id)),
                               [&](std::string_view key, std::string_view value) {
@@ -175,7 +179,9 @@ Response<proto::ReadDirectory> read_state(Leadership& leadership, const proto::R
                                 return true;
                               });
   if (!request.with_attributes()) co_return response;
+  const TimePoint deadline = get_time() + kMaxColdListingDuration;
   for (proto::ReadDirectory::Entry& entry : *response.mutable_entries()) {
+    if (get_time() > deadline && leadership.get_state().needs_prefetch()) break;
     if (auto child = lease_child(leadership, entry.inode_id(), session_id)) *entry.mutable_inode() = *std::move(child);
   }
   co_return response;

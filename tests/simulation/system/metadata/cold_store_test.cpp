@@ -1,0 +1,73 @@
+// Reads that wait for the metadata disk do not block Raft.
+#include <deque>
+
+#include "simulation/system/support/fault_fixture.h"
+
+namespace dcfs {
+namespace {
+
+constexpr int kFileCount = 400;
+constexpr RaftGroupId kRaftGroup = get_raft_group_of_shard(0);
+
+class ColdStoreTest : public testing::Test {
+ protected:
+  ColdStoreTest() {
+    TestClient creator(cluster_);
+    for (int index = 0; index < kFileCount; ++index)
+      directories_.push_back(creator.make_directory(std::to_string(index)));
+    EXPECT_TRUE(creator.run([](FileSystem& files) { return files.disconnect(); }).is_ok());
+  }
+
+  uint64_t fetch_term() {
+    SimulatedClient& client = cluster_.get_administrator();
+    proto::GetRaftStatus::Request request;
+    request.set_raft_group_id(kRaftGroup);
+    return cluster_
+        .run(client, [&] { return client.cluster->call_leader<proto::GetRaftStatus>(kRaftGroup, request, 1min); })
+        ->term();
+  }
+  // Runs `call_count` calls of `function(files, index)` concurrently, each of which must succeed.
+  void expect_no_election(int call_count, auto function) {
+    TestClient client(cluster_);
+    const uint64_t term = fetch_term();
+    for (ServerId id = 0; id < cluster_.get_server_count(); ++id)
+      cluster_.get_server(id).engine.set_cold_read_latency(30ms);
+    for (int index = 0; index < call_count; ++index) {
+      client.spawn([=](FileSystem& files) -> Task<> { EXPECT_TRUE((co_await function(files, index)).is_ok()); });
+    }
+    EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client.is_idle(); }, 5min));
+    cluster_.run_for(1s);
+    EXPECT_EQ(fetch_term(), term);
+  }
+
+  ClusterWithFiles cluster_{{.server_count = 5, .settings = {{"metadata.shards", "1"}}}};
+  std::vector<InodeId> directories_;
+};
+
+TEST_F(ColdStoreTest, LookupsCauseNoElection) {
+  expect_no_election(kFileCount,
+                     [](FileSystem& files, int index) { return files.lookup(kRootInode, std::to_string(index)); });
+}
+
+TEST_F(ColdStoreTest, ReadsOfAttributesCauseNoElection) {
+  expect_no_election(kFileCount,
+                     [&](FileSystem& files, int index) { return files.get_attributes(directories_[index]); });
+}
+
+TEST_F(ColdStoreTest, AListingWithAttributesCausesNoElection) {
+  SimulatedClient& client = cluster_.get_administrator();
+  const uint64_t term = fetch_term();
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id)
+    cluster_.get_server(id).engine.set_cold_read_latency(5ms);
+  proto::ReadDirectory::Request request;
+  request.set_directory_id(kRootInode);
+  request.set_with_attributes(true);
+  const auto response =
+      cluster_.run(client, [&] { return client.cluster->call_leader<proto::ReadDirectory>(kRaftGroup, request, 25s); });
+  ASSERT_TRUE(response.is_ok()) << response.get_status().to_string();
+  EXPECT_GT(response->entries_size(), 0);
+  EXPECT_EQ(fetch_term(), term);
+}
+
+}  // namespace
+}  // namespace dcfs
