@@ -16,7 +16,16 @@ using timeouts::kSessionRenewalInterval;
 // Shorter than an operation's timeout, whose error then names the cause.
 constexpr Duration kRenewalTimeout = timeouts::kNoProgressTimeout / 2;
 constexpr Duration kMaxIdleTime = 1min;
+constexpr Duration kMinIdleTime = 2s;
+// Their renewals take about 15% of the thread of the shard's leader. See journal/idle-sessions.md.
+constexpr double kMaxSessionCountWithFullIdleTime = 1000;
 constexpr size_t kMaxReleasesPerRequest = 1024;
+
+// Returns how long a session may be unused before it closes, if its shard has `session_count` sessions.
+Duration compute_idle_timeout(uint32_t session_count) {
+  const double load = std::max(1.0, session_count / kMaxSessionCountWithFullIdleTime);
+  return std::max(kMinIdleTime, std::chrono::duration_cast<Duration>(kMaxIdleTime / (load * load)));
+}
 
 }  // namespace
 
@@ -189,6 +198,7 @@ Task<> ShardSession::renew_session() {
   request.set_max_feature_level(kMaxFeatureLevel.number);
   request.set_acknowledged_term(acknowledged_term_);
   TimePoint last_use_time = get_time();
+  Duration idle_timeout = kMaxIdleTime;
   while (id_ != 0) {
     if (const uint64_t term = term_; term != request.acknowledged_term()) {
       co_await observer_.wait_for_lease_users(shard_, term);
@@ -202,7 +212,7 @@ Task<> ShardSession::renew_session() {
     if (std::exchange(was_used_, false) || session_pin_.use_count() > 1 || !request.open_inode_ids().empty()) {
       last_use_time = send_time;
     }
-    if (send_time - last_use_time >= kMaxIdleTime) break;
+    if (send_time - last_use_time >= idle_timeout) break;
 
     const auto response = co_await call<proto::RenewSession>(request, kRenewalTimeout);
     if (id_ == 0) break;
@@ -221,6 +231,8 @@ Task<> ShardSession::renew_session() {
     pending_requests_.observe_leader(
         {response->term(), response->leader_time_ns(), response->orphan_mark(), send_time, get_time()});
     is_listing_due_ |= pending_requests_.confirm_renewal(request);
+    // A mount would lose its kernel's cached pages with the session, and a host has few mounts.
+    if (!observer_.watches_sizes()) idle_timeout = compute_idle_timeout(response->session_count());
     is_pause_announced_ = request.is_pausing();
     is_other_shard_unreachable_ = response->is_other_shard_unreachable();
     if (!response->is_log_stalled()) last_answer_time_ = get_time();

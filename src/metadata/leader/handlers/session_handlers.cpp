@@ -206,6 +206,7 @@ Response<proto::RenewSession> handle_request(Leadership& leadership, const proto
     leadership.scope.spawn(erase_revocations(leadership, session_id, request.acknowledged_revocation_index()));
   }
   list_recalls(leadership, session_id, *session, request.last_recall(), *response.mutable_recalls());
+  response.set_session_count(leadership.sessions.get_sessions().size());
   response.set_is_log_stalled(is_log_stalled(leadership));
   const TimePoint cutoff_time = get_time() - timeouts::kNoProgressTimeout;
   response.set_is_other_shard_unreachable(leadership.last_shard_timeout_time > cutoff_time &&
