@@ -12,7 +12,7 @@ change, without 2,000 clients calling the manager.
 | Cache groups on demand | Memory follows use. | A writer walks the whole table anyway. A cold read costs a round trip. A drive cannot conclude from a missing record that it has left a group. |
 | Mirror the whole table, by epoch deltas | No call on any I/O path. Cleanup becomes a pure function of the map. | Memory grows with the table in every process. |
 
-The mirror was chosen by that argument, not by measurement. Servers long-poll the manager and everything else
+The mirror was chosen by that argument, not by measurement, and [clients later left it](groups-on-demand.md). Servers long-poll the manager and everything else
 long-polls one server, so the manager sends each delta once per server.
 
 Records are replaced in place and indexed by epoch, so a delta needs no log and a returning client gets each record

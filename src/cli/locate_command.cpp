@@ -56,6 +56,8 @@ Task<Result<Json>> locate_stripes(ClusterClient& cluster, FileSystem& file_syste
   co_await cluster.wait_for_epoch(status.map_epoch(), get_time() + timeouts::kCallTimeout);
   Json stripes = Json::array();
   for (const proto::Extent& extent : extents) {
+    const GroupId group_id = extent.stripe().group_id();
+    DCFS_CO_RETURN_IF_ERROR(co_await cluster.load_groups(group_id, group_id + 1, timeouts::kCallTimeout));
     DCFS_CO_ASSIGN_OR_RETURN(stripes.emplace_back(), describe_extent(cluster.get_map(), extent));
   }
   co_return stripes;

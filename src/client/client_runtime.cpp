@@ -32,7 +32,7 @@ Result<std::unique_ptr<ClientRuntime>> ClientRuntime::create(const ClientConfig&
     return Status(ErrorCode::kPermissionDenied, "this command needs administrator_credential in the configuration");
   }
   DCFS_ASSIGN_OR_RETURN(const Credential credential, Credential::load(path));
-  return std::unique_ptr<ClientRuntime>(new ClientRuntime(config, credential));
+  return std::unique_ptr<ClientRuntime>(new ClientRuntime(config, credential, role));
 }
 
 Result<std::unique_ptr<ClientRuntime>> ClientRuntime::create(const std::filesystem::path& config_path, Role role) {
@@ -40,7 +40,7 @@ Result<std::unique_ptr<ClientRuntime>> ClientRuntime::create(const std::filesyst
   return create(config, role);
 }
 
-ClientRuntime::ClientRuntime(const ClientConfig& config, const Credential& credential)
+ClientRuntime::ClientRuntime(const ClientConfig& config, const Credential& credential, Role role)
     : config_(config), credential_(credential) {
   loop_.run_function([&] {
     // Clients share one configuration, and must not all follow the map on its first server.
@@ -48,7 +48,10 @@ ClientRuntime::ClientRuntime(const ClientConfig& config, const Credential& crede
     std::ranges::shuffle(seeds, get_random());
     transport_ = create_tcp_transport(credential, config.encrypt_piece_traffic);
     endpoint_ = std::make_unique<RpcEndpoint>(*transport_);
-    cluster_ = std::make_unique<ClusterClient>(*endpoint_, std::move(seeds), ClusterClient::MapSource::kAnyServer);
+    // An administrator's commands scan the whole group table.
+    const GroupId initial_group_count = role == Role::kClient ? ClusterClient::kDefaultInitialGroupCount : 0;
+    cluster_ = std::make_unique<ClusterClient>(*endpoint_, std::move(seeds), ClusterClient::MapSource::kAnyServer,
+                                               initial_group_count);
   });
 }
 

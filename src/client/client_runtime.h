@@ -44,7 +44,7 @@ class ClientRuntime {
   FileSystem& get_file_system() { return *file_system_; }
 
  private:
-  ClientRuntime(const ClientConfig& config, const Credential& credential);
+  ClientRuntime(const ClientConfig& config, const Credential& credential, Role role);
 
   Task<> report_statistics();
 

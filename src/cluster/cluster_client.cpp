@@ -4,9 +4,12 @@
 #include <bit>
 
 #include "cluster/generation.h"
+#include "cluster/group_loader.h"
 #include "cluster/seed_search.h"
+#include "common/scope_exit.h"
 #include "common/timeouts.h"
 #include "proto/rpc.pb.h"
+#include "runtime/async/watchdog.h"
 #include "runtime/rpc/peer_health.h"
 
 namespace dcfs {
@@ -51,11 +54,14 @@ std::vector<Address> select_manager_seeds(const std::vector<Address>& seeds, Clu
 
 }  // namespace
 
-ClusterClient::ClusterClient(RpcEndpoint& endpoint, std::vector<Address> seeds, MapSource map_source)
+ClusterClient::ClusterClient(RpcEndpoint& endpoint, std::vector<Address> seeds, MapSource map_source,
+                             GroupId initial_group_count)
     : endpoint_(endpoint),
       seeds_(std::move(seeds)),
       map_source_(map_source),
+      initial_group_count_(initial_group_count),
       locator_(endpoint, map_, select_manager_seeds(seeds_, map_source)) {
+  DCFS_CHECK(initial_group_count == 0 || map_source == MapSource::kAnyServer);
   scope_.spawn(follow_map());
 }
 
@@ -65,8 +71,11 @@ ClusterClient::ClusterClient(RpcEndpoint& endpoint, ClusterClient& primary)
       seeds_(primary.seeds_),
       map_source_(primary.map_source_),
       locator_(endpoint, map_, select_manager_seeds(seeds_, map_source_)) {
+  DCFS_CHECK(primary.initial_group_count_ == 0);
   scope_.spawn(follow_primary());
 }
+
+ClusterClient::~ClusterClient() = default;
 
 Task<bool> ClusterClient::wait_for_epoch(uint64_t epoch, TimePoint deadline) {
   while (map_.get_epoch() < epoch) {
@@ -76,11 +85,20 @@ Task<bool> ClusterClient::wait_for_epoch(uint64_t epoch, TimePoint deadline) {
 }
 
 Task<Status> ClusterClient::wait_for_map(Duration timeout) {
-  if (co_await wait_for_epoch(1, get_time() + timeout)) co_return Status();
+  TimePoint deadline = get_time() + timeout;
+  do {
+    if (co_await wait_for_epoch(1, deadline)) co_return Status();
+    deadline = std::max(last_page_time_, partial_response_time_) + timeout;
+  } while (deadline > get_time());
   const bool is_refused = last_map_error_.get_code() == ErrorCode::kPermissionDenied;
   co_return make_error(is_refused ? ErrorCode::kPermissionDenied : ErrorCode::kUnreachable,
                        "none of the {} configured servers returned the cluster map{}{}", seeds_.size(),
                        last_map_error_.is_ok() ? "" : ": ", last_map_error_.get_message());
+}
+
+Task<Status> ClusterClient::load_groups(GroupId first_id, GroupId end_id, Duration timeout) {
+  if (!group_loader_) co_return Status();
+  co_return co_await group_loader_->load_groups(first_id, end_id, timeout);
 }
 
 bool ClusterClient::is_map_current() const {
@@ -100,14 +118,16 @@ void ClusterClient::verify_map_source() {
 }
 
 Task<Status> ClusterClient::retry_at_leader(RaftGroupId raft_group, const Attempt& attempt, Duration timeout,
-                                            Duration attempt_timeout, Duration long_poll_duration) {
-  const TimePoint deadline = get_time() + timeout;
+                                            Duration attempt_timeout, Duration retry_timeout,
+                                            Duration long_poll_duration) {
+  const TimePoint response_deadline = get_time() + timeout;
+  const TimePoint deadline = get_time() + std::min(timeout, retry_timeout);
   const Duration silence = long_poll_duration > 0s ? kLongPollSilence : kCallSilence;
   Status status(ErrorCode::kNotLeader, "no replica reports that it leads");
   for (Duration delay = kFirstRetryDelay; get_time() < deadline; delay = std::min(2 * delay, kMaxRetryDelay)) {
     const Route leader = locator_.get_leader(raft_group);
     if (!leader.destination.empty()) {
-      const Duration call_timeout = std::min(deadline - get_time(), long_poll_duration + attempt_timeout);
+      const Duration call_timeout = std::min(response_deadline - get_time(), long_poll_duration + attempt_timeout);
       status = co_await run_attempt(raft_group, leader, attempt(leader, call_timeout), silence);
       if (!is_retryable(status.get_code()) && !co_await is_handshake_error(endpoint_, leader, status.get_code())) {
         locator_.record_response(raft_group, leader);
@@ -201,10 +221,14 @@ Task<Status> ClusterClient::update_map(std::optional<Address> server, Duration w
     }
     DCFS_CO_RETURN_IF_ERROR(GroupMirror::validate(page.packed_groups()));
     latest_epoch_ = source_epoch;
-    if (std::exchange(epoch, page.epoch()) != page.epoch()) pages_.push_back(std::move(page));
+    if (std::exchange(epoch, page.epoch()) == page.epoch()) continue;
+    pages_.push_back(std::move(page));
+    last_page_time_ = get_time();
   } while (epoch < latest_epoch_);
   if (pages_.empty()) co_return Status();
   for (const proto::MapDelta& page : std::exchange(pages_, {})) map_.apply(page);
+  if (!group_loader_ && server && map_.get_groups().get_omission_epoch() != 0)
+    group_loader_ = std::make_unique<GroupLoader>(endpoint_, map_, *server, [this] { return choose_map_server(); });
   map_changed_.notify_all();
   co_return Status();
 }
@@ -216,10 +240,12 @@ Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Add
     request.set_wait_ms(wait / 1ms);
     return request;
   };
+  const Duration congestion_delay = 2 * locator_.get_congested_round_trip();
   if (server) {
-    const Duration timeout = wait + kMapReplyTimeout;
+    auto request = fill_request(proto::WatchMap::Request());
+    if (since_epoch == 0) request.set_initial_group_count(initial_group_count_);
     DCFS_CO_ASSIGN_OR_RETURN(auto response,
-                             co_await watch_map(*server, fill_request(proto::WatchMap::Request()), timeout));
+                             co_await watch_map(*server, request, wait + kMapReplyTimeout + congestion_delay));
     if (locator_.is_other_rehearsal(response.rehearsal_lineage_id()))
       co_return make_error(ErrorCode::kUnavailable, "the server at {} belongs to a rehearsal of a restore", *server);
     for (const proto::RaftGeneration& generation : response.generations()) {
@@ -234,9 +260,9 @@ Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Add
       co_return make_error(ErrorCode::kUnavailable, "the server at {} has no contact with the manager", *server);
     co_return std::move(*response.mutable_delta());
   }
-  DCFS_CO_ASSIGN_OR_RETURN(auto response,
-                           co_await call_leader<proto::WatchManagerMap>(
-                               kManagerRaftGroup, fill_request(proto::WatchManagerMap::Request()), wait + 2s));
+  DCFS_CO_ASSIGN_OR_RETURN(auto response, co_await call_leader<proto::WatchManagerMap>(
+                                              kManagerRaftGroup, fill_request(proto::WatchManagerMap::Request()),
+                                              wait + 2s + congestion_delay));
   co_return std::move(*response.mutable_delta());
 }
 
@@ -247,15 +273,15 @@ Task<Result<proto::WatchMap::Response>> ClusterClient::watch_map(Address server,
   const auto ask_other_server = [&]() -> Task<> {
     if (!endpoint_.get_peer_health()->get_budget().try_spend(ExtraWork::kRetry)) co_return;
     const Address other = choose_map_server();
-    proto::WatchMap::Request immediate_request;
-    immediate_request.set_since_epoch(request.since_epoch());
+    proto::WatchMap::Request immediate_request = request;
+    immediate_request.clear_wait_ms();
     auto response = co_await endpoint_.call<proto::WatchMap>(other, immediate_request, {kMapReplyTimeout});
     if (!response.is_ok() || response->delta().epoch() <= request.since_epoch()) co_return;
     co_await sleep_for(kMapVerificationDelay);
     faster_map_server_ = other;
     outcome.set(std::move(response));
   };
-  scope.spawn([&]() -> Task<> { outcome.set(co_await endpoint_.call<proto::WatchMap>(server, request, {timeout})); });
+  scope.spawn([&]() -> Task<> { outcome.set(co_await call_map_server(server, request, timeout)); });
   if (map_source_ == MapSource::kOwnServer && server != seeds_.front()) {
     scope.spawn([&]() -> Task<> {
       auto response = co_await endpoint_.call<proto::WatchMap>(seeds_.front(), request, {timeout});
@@ -273,6 +299,23 @@ Task<Result<proto::WatchMap::Response>> ClusterClient::watch_map(Address server,
     }
   });
   co_return co_await outcome.wait();
+}
+
+Task<Result<proto::WatchMap::Response>> ClusterClient::call_map_server(Address server, proto::WatchMap::Request request,
+                                                                       Duration timeout) {
+  const client::ScopeExit reset_progress([this] { partial_response_time_ = TimePoint::min(); });
+  const auto check_progress = [&]() -> Task<Status> {
+    const TimePoint arrival_time = endpoint_.get_peer_health()->get_last_answer_time(server);
+    if (arrival_time <= get_time() - kMapReplyTimeout) {
+      co_return make_error(ErrorCode::kTimeout, "the server at {} sent no cluster map within {}", server,
+                           format_duration(timeout));
+    }
+    partial_response_time_ = arrival_time;
+    co_return Status();
+  };
+  co_return co_await run_with_watchdog(
+      endpoint_.call<proto::WatchMap>(server, std::move(request), {timeouts::kMaxLongPollDuration}), timeout,
+      check_progress);
 }
 
 // Each new server costs a connection. So a process cycles through the start of its own sequence of them, and the length

@@ -12,6 +12,8 @@
 
 namespace dcfs {
 
+class GroupLoader;
+
 // One executor's view of the cluster: a copy of the map that follows the manager within milliseconds, and calls to
 // the leaders of Raft groups.
 class ClusterClient {
@@ -22,18 +24,27 @@ class ClusterClient {
     kOwnServer,  // For a server's other executors. Uses another server only while that is ahead of the only seed.
   };
 
-  // `seeds` are control addresses of any servers. There is at least one.
-  ClusterClient(RpcEndpoint& endpoint, std::vector<Address> seeds, MapSource map_source);
+  // For a file system client. The groups of up to about 40 drives then need no further call.
+  static constexpr GroupId kDefaultInitialGroupCount = 4096;
+
+  // `seeds` are control addresses of any servers. There is at least one. Unless `initial_group_count` is 0, the map may
+  // start with only about that many groups, and load_groups() adds the others. That needs MapSource::kAnyServer.
+  ClusterClient(RpcEndpoint& endpoint, std::vector<Address> seeds, MapSource map_source,
+                GroupId initial_group_count = 0);
   // Creates a replica, whose map follows that of `primary`, a client on another thread that must outlive it.
   ClusterClient(RpcEndpoint& endpoint, ClusterClient& primary);
+  ~ClusterClient();
 
   RpcEndpoint& get_endpoint() { return endpoint_; }
   // Its epoch never decreases, and it is always a state that the manager has committed.
   const ClusterMap& get_map() const { return map_; }
   // Returns false if `deadline` passes before the map reaches `epoch`.
   Task<bool> wait_for_epoch(uint64_t epoch, TimePoint deadline);
-  // Waits for the first map. The error names the last failure to fetch one.
+  // Waits for the first map, until its transfer has not progressed for `timeout`. The error names the last failure.
   Task<Status> wait_for_map(Duration timeout);
+  // Adds the omitted groups with ids in [first_id, end_id) to the map. Returns kUnavailable after `timeout` without
+  // progress. The request then continues, and a later call can use it.
+  Task<Status> load_groups(GroupId first_id, GroupId end_id, Duration timeout);
   // False if the map's source has not answered for a few seconds, or is superseded. Not for a replica.
   bool is_map_current() const;
   // Call it when an outdated map could explain a failure or a delay. Asks another server whether the map's source is
@@ -66,11 +77,13 @@ class ClusterClient {
   bool is_manager_election_waiting() const { return locator_.is_election_waiting(kManagerRaftGroup); }
   // Calls the leader of `raft_group`. Finds it, and retries after kNotLeader, kUnreachable, kUnavailable and a
   // change of leader, so the request must be idempotent. Returns kTimeout with the last cause after `timeout`.
-  // A request that the same leader has left unanswered for `attempt_timeout` is sent again.
+  // A request that the same leader has left unanswered for `attempt_timeout` is sent again. After
+  // `retry_timeout` the call only waits for the current attempt.
   template <typename Method>
   Task<Result<typename Method::Response>> call_leader(RaftGroupId raft_group, typename Method::Request request,
                                                       Duration timeout,
-                                                      Duration attempt_timeout = kDefaultAttemptTimeout) {
+                                                      Duration attempt_timeout = kDefaultAttemptTimeout,
+                                                      Duration retry_timeout = Duration::max()) {
     Duration long_poll_duration = 0s;
     if constexpr (requires { request.wait_ms(); }) long_poll_duration = std::chrono::milliseconds(request.wait_ms());
     typename Method::Response response;
@@ -86,7 +99,7 @@ class ClusterClient {
       co_return Status();
     };
     DCFS_CO_RETURN_IF_ERROR(
-        co_await retry_at_leader(raft_group, attempt, timeout, attempt_timeout, long_poll_duration));
+        co_await retry_at_leader(raft_group, attempt, timeout, attempt_timeout, retry_timeout, long_poll_duration));
     co_return response;
   }
 
@@ -96,7 +109,7 @@ class ClusterClient {
   using Attempt = std::function<Task<Status>(Route, Duration)>;
 
   Task<Status> retry_at_leader(RaftGroupId raft_group, const Attempt& attempt, Duration timeout,
-                               Duration attempt_timeout, Duration long_poll_duration);
+                               Duration attempt_timeout, Duration retry_timeout, Duration long_poll_duration);
   // Abandons the attempt as soon as another server is known to lead, or the leader needs another route.
   Task<Status> run_attempt(RaftGroupId raft_group, Route leader, Task<Status> attempt, Duration silence);
 
@@ -106,12 +119,16 @@ class ClusterClient {
   Task<Status> update_map(std::optional<Address> server, Duration wait);
   Task<Result<proto::MapDelta>> fetch_delta(const std::optional<Address>& server, uint64_t since_epoch, Duration wait);
   Task<Result<proto::WatchMap::Response>> watch_map(Address server, proto::WatchMap::Request request, Duration timeout);
+  // Waits beyond `timeout` for as long as bytes keep arriving from `server`.
+  Task<Result<proto::WatchMap::Response>> call_map_server(Address server, proto::WatchMap::Request request,
+                                                          Duration timeout);
   Address choose_map_server();
 
   RpcEndpoint& endpoint_;
   ClusterClient& primary_ = *this;
   const std::vector<Address> seeds_;
   const MapSource map_source_;
+  const GroupId initial_group_count_ = 0;
   ClusterMap map_;
   std::vector<proto::MapDelta> pages_;  // Of the delta that is being fetched.
   uint64_t latest_epoch_ = 0;           // The highest that a source has reported.
@@ -119,12 +136,16 @@ class ClusterClient {
   Condition verification_requested_;
   std::optional<Address> faster_map_server_;
   TimePoint map_current_until_;
+  TimePoint last_page_time_ = TimePoint::min();
+  // When the last bytes of an overdue response from the map's server arrived. Reset when that call ends.
+  TimePoint partial_response_time_ = TimePoint::min();
   ElectionWait reported_election_wait_;  // By a source of the map.
   Status last_map_error_;
   const uint32_t map_server_offset_ = get_random()();
   uint64_t map_server_step_ = 0;
   uint64_t map_server_choice_count_ = 0;
   LeaderLocator locator_;
+  std::unique_ptr<GroupLoader> group_loader_;  // Null unless the first map omitted groups.
   TaskScope scope_;
   Mailbox mailbox_;
 };

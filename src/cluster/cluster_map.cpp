@@ -115,6 +115,25 @@ proto::MapDelta ClusterMap::make_delta(uint64_t since_epoch) const {
   return delta;
 }
 
+proto::MapDelta ClusterMap::make_partial_delta(GroupId group_count) const {
+  const GroupId end_id = groups_.get_end_id();
+  const GroupId omitted_chunk_count = (end_id - std::min(end_id, group_count)) / GroupMirror::kGroupsPerChunk;
+  if (omitted_chunk_count == 0 || group_count > kMaxGroupsPerDelta) return make_delta(0);
+  proto::MapDelta delta;
+  delta.set_epoch(epoch_);
+  delta.set_latest_epoch(epoch_);
+  delta.set_first_included_group_id(omitted_chunk_count * GroupMirror::kGroupsPerChunk);
+  delta.set_packed_groups(pack_groups(delta.first_included_group_id(), end_id));
+  add_small_tables(delta);
+  return delta;
+}
+
+std::string ClusterMap::pack_groups(GroupId first_id, GroupId end_id) const {
+  std::string packed_groups;
+  groups_.pack_range(first_id, end_id, skip_older_generations(0), packed_groups);
+  return packed_groups;
+}
+
 void ClusterMap::apply(ReplicaUpdate update) {
   apply(update.delta);
   groups_.adopt_snapshot(std::move(update.groups));

@@ -100,6 +100,13 @@ class ClusterMap {
   void apply(const proto::MapDelta& delta);
   // Returns the changes after `since_epoch`, cut at an epoch boundary if there are too many for one message.
   proto::MapDelta make_delta(uint64_t since_epoch) const;
+  // Returns a delta since epoch 0 with only the chunks of the last `group_count` groups. See GroupMirror.
+  proto::MapDelta make_partial_delta(GroupId group_count) const;
+  // Returns the groups with ids in [first_id, end_id), for add_group_chunks() of a partial map.
+  std::string pack_groups(GroupId first_id, GroupId end_id) const;
+  void add_group_chunks(GroupId first_id, GroupId end_id, std::string_view packed_groups) {
+    groups_.add_chunks(first_id, end_id, packed_groups);
+  }
 
   // A map that takes these updates takes them all from one map, and takes no deltas.
   void apply(ReplicaUpdate update);

@@ -4,6 +4,8 @@
 #include <limits>
 #include <optional>
 
+#include "common/units.h"
+
 namespace dcfs {
 namespace {
 
@@ -77,14 +79,53 @@ void GroupMirror::visit_changes(uint64_t epoch, const std::function<bool(const p
 }
 
 void GroupMirror::apply(const proto::MapDelta& delta) {
-  for (const proto::GroupRecord& record : delta.groups()) append(record, record.SerializeAsString());
+  for (const proto::GroupRecord& record : delta.groups()) append(record, record.SerializeAsString(), record.epoch());
   proto::GroupRecord record;
   std::string_view packed_groups = delta.packed_groups();
   while (const std::optional<std::string_view> serialized = take_record(packed_groups)) {
     DCFS_CHECK(parse_record(*serialized, record));
-    append(record, *serialized);
+    append(record, *serialized, record.epoch());
   }
   if (!is_sorted_) compact(0);
+  if (delta.first_included_group_id() == 0) return;
+  const GroupId end_id = std::min(delta.first_included_group_id(), kMaxGroupId);
+  omission_epoch_ = delta.epoch();
+  is_chunk_omitted_.assign(divide_round_up(end_id, kGroupsPerChunk), true);
+  if (offsets_.size() < end_id) offsets_.resize(end_id, kNoOffset);
+}
+
+void GroupMirror::pack_range(GroupId first_id, GroupId end_id, uint64_t since_epoch, std::string& packed_groups) const {
+  // The log is in epoch order, so the offset of a record tells whether its epoch is above `since_epoch`.
+  const auto first_change = find_first_change(since_epoch);
+  if (first_change == snapshot_.entries.end()) return;
+  for (GroupId id = first_id; id < std::min(end_id, get_end_id()); ++id) {
+    if (offsets_[id] != kNoOffset && offsets_[id] >= first_change->offset)
+      append_record(packed_groups, get_record(snapshot_.records, offsets_[id]));
+  }
+}
+
+std::optional<GroupId> GroupMirror::find_omitted_id(GroupId first_id, GroupId end_id) const {
+  for (GroupId id = first_id; id < end_id && id / kGroupsPerChunk < is_chunk_omitted_.size();
+       id += kGroupsPerChunk - id % kGroupsPerChunk) {
+    if (is_chunk_omitted_[id / kGroupsPerChunk]) return id;
+  }
+  return std::nullopt;
+}
+
+// The source may be ahead of this table or behind it. A record that is newer than the omission is left to the deltas,
+// which also bring the drives that it names, and one that a delta has brought is never replaced.
+void GroupMirror::add_chunks(GroupId first_id, GroupId end_id, std::string_view packed_groups) {
+  const uint64_t log_epoch = log_->entries.empty() ? omission_epoch_ : log_->entries.back().epoch;
+  proto::GroupRecord record;
+  while (const std::optional<std::string_view> serialized = take_record(packed_groups)) {
+    DCFS_CHECK(parse_record(*serialized, record));
+    if (record.epoch() <= omission_epoch_ && record.id() < offsets_.size() && offsets_[record.id()] == kNoOffset)
+      append(record, *serialized, log_epoch);
+  }
+  while (const std::optional<GroupId> id = find_omitted_id(first_id, end_id)) {
+    is_chunk_omitted_[*id / kGroupsPerChunk] = false;
+    added_chunks_.push_back(*id);
+  }
 }
 
 uint64_t GroupMirror::pack_changes(uint64_t since_epoch, size_t max_count, std::string& packed_groups) const {
@@ -110,14 +151,14 @@ void GroupMirror::adopt_snapshot(Snapshot snapshot) {
   }
 }
 
-void GroupMirror::append(const proto::GroupRecord& record, std::string_view serialized) {
+void GroupMirror::append(const proto::GroupRecord& record, std::string_view serialized, uint64_t log_epoch) {
   const size_t size = kLengthSize + serialized.size();
   if (log_->entries.size() == log_->entries.capacity() || log_->records.size() + size > log_->records.capacity()) {
     compact(size);
   }
   DCFS_CHECK(record.id() <= kMaxGroupId && log_->records.size() < kNoOffset);
-  is_sorted_ &= log_->entries.empty() || log_->entries.back().epoch <= record.epoch();
-  log_->entries.push_back({record.epoch(), record.id(), static_cast<uint32_t>(log_->records.size())});
+  is_sorted_ &= log_->entries.empty() || log_->entries.back().epoch <= log_epoch;
+  log_->entries.push_back({log_epoch, record.id(), static_cast<uint32_t>(log_->records.size())});
   append_record(log_->records, serialized);
   snapshot_.records = log_->records;
   snapshot_.entries = log_->entries;

@@ -99,6 +99,22 @@ bool LeaderLocator::is_election_waiting(RaftGroupId raft_group) const {
   return group != groups_.end() && get_time() < group->second.election_wait.get_last_time() + kSearchDuration;
 }
 
+Duration LeaderLocator::get_congested_round_trip() const {
+  return get_time() < last_late_answer_time_ + timeouts::kLongCallTimeout ? late_round_trip_ : 0s;
+}
+
+// One late answer among timely ones comes from a paused replica or a healed partition, and says nothing of the link.
+void LeaderLocator::record_round_trip(TimePoint send_time) {
+  const TimePoint now = get_time();
+  if (now - send_time < timeouts::kStallTimeout) {
+    last_timely_answer_time_ = now;
+    late_round_trip_ = 0s;
+  } else if (last_timely_answer_time_ < send_time) {
+    last_late_answer_time_ = now;
+    late_round_trip_ = std::min(now - send_time, timeouts::kCallTimeout);
+  }
+}
+
 bool LeaderLocator::is_other_rehearsal(uint64_t rehearsal_lineage_id) const {
   const std::optional<uint64_t> own_id = stored_lineage_id_ ? stored_lineage_id_ : find_lineage_id(map_);
   return rehearsal_lineage_id != 0 && own_id && own_id != rehearsal_lineage_id;
@@ -221,6 +237,7 @@ Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, 
   const auto status =
       co_await call_on_route<proto::GetRaftStatus>(endpoint_, route, request, timeouts::kNoProgressTimeout);
   if (status.is_ok() && is_other_rehearsal(status->rehearsal_lineage_id())) co_return std::nullopt;
+  if (status.is_ok()) record_round_trip(send_time);
   Group& group = groups_[raft_group];
   // So late an answer may be outdated, and its route is no better than the present one. But on a slow link all answers
   // are late, so one from another leader counts unless the presumed leader has answered meanwhile.
@@ -243,8 +260,10 @@ Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, 
     if (status->leader_address().empty()) co_return std::nullopt;
     co_return Route{status->leader_address(), route.relay.empty() ? route.destination : route.relay};
   }
-  // An answer through a relay does not replace the route that answered first.
-  if (group.is_found && !route.relay.empty() && status->term() == group.leader_term) co_return route;
+  // An answer through a relay does not replace a route that works, because that would abandon the calls on it.
+  const bool has_working_route = group.is_found || group.last_response_time > send_time;
+  if (has_working_route && !route.relay.empty() && route != group.leader && status->term() == group.leader_term)
+    co_return route;
   group.leader = {status->leader_address().empty() ? route.destination : status->leader_address(), route.relay};
   group.leader_term = status->term();
   group.election_wait.record_leader();

@@ -40,6 +40,9 @@ class LeaderLocator {
   TimePoint get_last_election_wait_time() const { return last_election_wait_time_; }
   bool is_election_waiting(RaftGroupId raft_group) const;
 
+  // Returns the round trip of the last query if all recent answers were late, as on a saturated link, and otherwise 0.
+  Duration get_congested_round_trip() const;
+
   // For a server, whose store has its lineage before it has a map.
   void set_stored_lineage_id(uint64_t lineage_id) { stored_lineage_id_ = lineage_id; }
   // True if a response with `rehearsal_lineage_id` comes from a rehearsal that this process does not belong to.
@@ -76,6 +79,7 @@ class LeaderLocator {
   std::vector<Route> list_indirect_routes(RaftGroupId raft_group);
   // Returns the route to the leader by the replica's account: `route` itself if it leads, or else one through it.
   Task<std::optional<Route>> query_replica(RaftGroupId raft_group, Route route);
+  void record_round_trip(TimePoint send_time);
 
   RpcEndpoint& endpoint_;
   const ClusterMap& map_;
@@ -85,6 +89,9 @@ class LeaderLocator {
   const size_t relay_offset_ = get_random()();
   std::map<RaftGroupId, Group> groups_;
   TimePoint last_election_wait_time_ = TimePoint::min();
+  TimePoint last_timely_answer_time_ = TimePoint::min();
+  TimePoint last_late_answer_time_ = TimePoint::min();
+  Duration late_round_trip_{};  // 0 after a timely answer.
   std::optional<uint64_t> stored_lineage_id_;
   TaskScope searches_;
 };

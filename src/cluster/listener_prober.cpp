@@ -8,14 +8,17 @@
 namespace dcfs {
 namespace {
 
-// Also the timeout of a probe.
+// A probe counts as failed after this time, until its answer arrives.
 constexpr Duration kProbeInterval = timeouts::kPeerCallTimeout;
 constexpr uint32_t kMaxFailureCount = timeouts::kLongCallTimeout / kProbeInterval;
-// Between new connections, and also the timeout of one.
+// Between new connections.
 constexpr Duration kConnectInterval = kMaxFailureCount * kProbeInterval;
 
 static_assert(ListenerProber::kMaxReportAge > 3 * kProbeInterval + kMaxHeartbeatInterval,
               "a stalled connection must be replaced, and the next probe reported, within kMaxReportAge");
+
+// The connections to the two addresses of a server take two round trips each.
+Duration get_connect_timeout(Duration round_trip) { return kConnectInterval + 4 * round_trip; }
 
 }  // namespace
 
@@ -55,7 +58,7 @@ std::vector<ServerId> ListenerProber::list_unreachable_servers() const {
   std::vector<ServerId> servers;
   for (const auto& [id, target] : targets_) {
     const bool refuses_connections =
-        target.first_connect_time && get_time() >= *target.first_connect_time + kConnectInterval;
+        target.first_connect_time && get_time() >= *target.first_connect_time + get_connect_timeout(target.round_trip);
     if (target.failure_count >= kMaxFailureCount || refuses_connections) servers.push_back(id);
   }
   return servers;
@@ -80,16 +83,26 @@ Task<> ListenerProber::run_probes() {
 }
 
 Task<> ListenerProber::probe_server(ServerId id) {
+  Target& target = targets_.at(id);
+  const Future<bool> has_answered;
+  target.scope.spawn(ping_server(id, has_answered));
+  if (co_await run_with_deadline(has_answered.wait(), get_deadline(kProbeInterval)) != true)
+    target.failure_count = std::min(target.failure_count + 1, kMaxFailureCount);
+}
+
+Task<> ListenerProber::ping_server(ServerId id, Future<bool> has_answered) {
   const proto::ServerRecord* server = cluster_.get_map().get_servers().find(id);
-  if (server == nullptr) co_return;
+  const TimePoint send_time = get_time();
   std::vector<Task<Result<proto::Ping::Response>>> calls;
   for (const Address& address : {server->address(), server->data_address()}) {
-    calls.push_back(send_padded_ping(cluster_.get_endpoint(), address, kProbeInterval));
+    calls.push_back(send_padded_ping(cluster_.get_endpoint(), address, timeouts::kLongCallTimeout));
   }
   const auto responses = co_await when_all(std::move(calls));
-  const bool has_answered = std::ranges::all_of(responses, [](const auto& response) { return response.is_ok(); });
-  uint32_t& failure_count = targets_.at(id).failure_count;
-  failure_count = has_answered ? 0 : std::min(failure_count + 1, kMaxFailureCount);
+  const bool is_reachable = std::ranges::all_of(responses, [](const auto& response) { return response.is_ok(); });
+  has_answered.set(is_reachable);
+  if (!is_reachable) co_return;
+  targets_.at(id).failure_count = 0;
+  targets_.at(id).round_trip = get_time() - send_time;
 }
 
 // The pings use established connections, which outlive a listener that a firewall or a descriptor limit has closed.
@@ -98,7 +111,8 @@ Task<> ListenerProber::run_connect_probes(ServerId id) {
   while (true) {
     co_await sleep_for(kConnectInterval);
     target.first_connect_time = get_time();
-    while (co_await run_with_deadline(connect_to_server(id), get_deadline(kConnectInterval)) != true)
+    while (co_await run_with_deadline(connect_to_server(id), get_deadline(get_connect_timeout(target.round_trip))) !=
+           true)
       co_await sleep_for(kProbeInterval);
     target.first_connect_time.reset();
   }

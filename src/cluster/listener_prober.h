@@ -23,11 +23,14 @@ class ListenerProber {
   struct Target {
     uint32_t failure_count = 0;                   // Of consecutive pings.
     std::optional<TimePoint> first_connect_time;  // Of the attempts since the last one that succeeded.
+    Duration round_trip{};                        // Of the last answered probe.
     TaskScope scope;
   };
 
   Task<> run_probes();
   Task<> probe_server(ServerId id);
+  // Sets `has_answered` when it ends. A late answer still resets the failure count.
+  Task<> ping_server(ServerId id, Future<bool> has_answered);
   Task<> run_connect_probes(ServerId id);
   Task<bool> connect_to_server(ServerId id);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/group_loader.h"
 #include "common/timeouts.h"
 
 namespace dcfs {
@@ -55,6 +56,11 @@ Task<Status> ControlServices::start() {
   });
   service_.add_method<proto::WatchMap>(
       Role::kClient, [this](proto::WatchMap::Request request, CallContext&) { return watch_map(std::move(request)); });
+  service_.add_method<proto::GetGroups>(
+      Role::kClient,
+      [this](proto::GetGroups::Request request, CallContext&) -> Task<Result<proto::GetGroups::Response>> {
+        co_return serve_groups(cluster_.get_map(), request);
+      });
   service_.add_method<proto::ForwardCall>(
       Role::kClient,
       [this](proto::ForwardCall::Request request, CallContext& context) {
@@ -107,7 +113,10 @@ Task<Result<proto::WatchMap::Response>> ControlServices::watch_map(proto::WatchM
   }
   response.set_is_election_waiting(cluster_.is_manager_election_waiting());
   if (cluster_.is_map_current() || (has_changes && !map.is_superseded())) {
-    *response.mutable_delta() = map.make_delta(request.since_epoch());
+    const bool is_partial =
+        request.since_epoch() == 0 && request.initial_group_count() > 0 && map.has_feature(features::kPartialMaps);
+    *response.mutable_delta() =
+        is_partial ? map.make_partial_delta(request.initial_group_count()) : map.make_delta(request.since_epoch());
   } else if (response.generations().empty() && !response.is_election_waiting()) {
     const Status cause = co_await cluster_.wait_for_map(0s);
     co_return make_error(ErrorCode::kUnavailable, "server {} has no contact with the manager{}{}", server_.id(),

@@ -98,23 +98,39 @@ Task<> HeartbeatSender::send_heartbeats() {
   while (true) {
     const Duration interval = get_heartbeat_interval(cluster_.get_map().get_settings());
     const TimePoint request_time = get_time();
-    const proto::Heartbeat::Request request = co_await build_request();
-    const auto response = co_await cluster_.call_leader<proto::Heartbeat>(
-        kManagerRaftGroup, request, cluster_.get_map().get_settings().down_timeout / 2);
-    if (response.is_ok()) {
-      unanswered_count_ = 0;
-      if (response->other_incarnation() != 0) {
-        replaced_incarnation_ = response->other_incarnation();
-        continue;
-      }
-      if (!std::exchange(logged_failures_, {}).empty()) DCFS_LOG_INFO("the manager has accepted this server");
-      apply_response(*response, describe_reply(request, request_time, *response));
-    } else {
+    proto::Heartbeat::Request request = co_await build_request();
+    const Duration timeout = cluster_.get_map().get_settings().down_timeout / 2;
+    const uint64_t answered_sequence = last_answered_sequence_;
+    const uint64_t replaced_incarnation = replaced_incarnation_;
+    const Future<Status> outcome;
+    scope_.spawn(call_manager(std::move(request), request_time, timeout, outcome));
+    const std::optional<Status> status = co_await run_with_deadline(outcome.wait(), get_time() + timeout);
+    if (replaced_incarnation_ != replaced_incarnation) continue;
+    // The late reply to an earlier heartbeat also shows that the manager reaches this server.
+    if (last_answered_sequence_ == answered_sequence) {
       ++unanswered_count_;
-      co_await log_failure(response.get_status());
+      co_await log_failure(status.value_or(
+          make_error(ErrorCode::kTimeout, "the manager did not answer within {}", format_duration(timeout))));
     }
     co_await drive_state_change_.wait_until(request_time + interval);
   }
+}
+
+Task<> HeartbeatSender::call_manager(proto::Heartbeat::Request request, TimePoint request_time, Duration retry_timeout,
+                                     Future<Status> outcome) {
+  const Duration timeout = std::max(retry_timeout, timeouts::kLongCallTimeout);
+  const auto response =
+      co_await cluster_.call_leader<proto::Heartbeat>(kManagerRaftGroup, request, timeout, timeout, retry_timeout);
+  outcome.set(response.get_status());
+  if (!response.is_ok() || request.sequence() < last_answered_sequence_) co_return;
+  last_answered_sequence_ = request.sequence();
+  unanswered_count_ = 0;
+  if (response->other_incarnation() != 0) {
+    replaced_incarnation_ = response->other_incarnation();
+    co_return;
+  }
+  if (!std::exchange(logged_failures_, {}).empty()) DCFS_LOG_INFO("the manager has accepted this server");
+  apply_response(*response, describe_reply(request, request_time, *response));
 }
 
 Task<> HeartbeatSender::log_failure(Status failure) {

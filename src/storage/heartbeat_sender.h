@@ -21,6 +21,9 @@ class HeartbeatSender {
 
  private:
   Task<> send_heartbeats();
+  // Sets `outcome` when the call ends. The call sends no request after `retry_timeout`, but still takes a late reply.
+  Task<> call_manager(proto::Heartbeat::Request request, TimePoint request_time, Duration retry_timeout,
+                      Future<Status> outcome);
   // Logs each distinct cause once per outage.
   Task<> log_failure(Status failure);
   // Also renews `working_drives_`.
@@ -34,6 +37,7 @@ class HeartbeatSender {
   Condition& drive_state_change_;
   const GroupTaskWorker& worker_;
   uint64_t last_sequence_ = 0;
+  uint64_t last_answered_sequence_ = 0;
   uint64_t report_id_ = 0;
   uint64_t replaced_incarnation_ = 0;
   uint32_t unanswered_count_ = 0;

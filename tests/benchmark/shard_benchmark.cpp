@@ -185,7 +185,7 @@ class Worker {
 
   std::vector<GroupId> list_groups() const {
     std::vector<GroupId> group_ids;
-    for (GroupId id = 1; cluster_.get_map().get_groups().find(id) != nullptr; ++id) group_ids.push_back(id);
+    for (GroupId id = 1; id < cluster_.get_map().get_groups().get_end_id(); ++id) group_ids.push_back(id);
     return group_ids;
   }
 

@@ -55,6 +55,9 @@ Status run_client(const RunState& run, const FileSet& files, size_t index, const
   ClusterClient& cluster = client->get_cluster();
   EventLoop& loop = client->get_loop();
   DCFS_RETURN_IF_ERROR(loop.run_task([&] { return wait_until_ready(cluster, {}, timeouts::kNoProgressTimeout); }));
+  DCFS_RETURN_IF_ERROR(loop.run_task([&] {
+    return cluster.load_groups(0, cluster.get_map().get_groups().get_end_id(), timeouts::kNoProgressTimeout);
+  }));
   loop.run_function([&] { close_other_groups(cluster, server); });
   return loop.run_task([&] { return write_file(run, cluster, files, index); });
 }

@@ -18,6 +18,8 @@ constexpr size_t kMaxFullGroupCount = 64;
 // The more servers there are, the rarer that is, so the bound is this budget divided by their count.
 constexpr size_t kExaminationBudget = 49'152;
 constexpr size_t kMinExaminedGroupCount = 128;
+// If this many random ids are all of closed groups, the walk starts at one of the open groups that the map has.
+constexpr int kMaxStartDrawCount = 8;
 
 int get_data_count(const proto::GroupRecord& group) { return group.drive_ids_size() - group.parity_count(); }
 
@@ -27,8 +29,17 @@ Task<Result<GroupSelector::Placement>> GroupSelector::place_stripe(Request reque
   const bool is_queued = request.offered_bytes > kMaxUnqueuedBytes;
   Semaphore::Permit turn;
   if (is_queued) turn = co_await turn_.acquire();
-  while (true) {
-    const std::optional<Candidate> candidate = find_candidate(request);
+  if (last_group_ == 0 && map_.get_groups().get_omission_epoch() != 0) co_await load_start_group();
+  Status load_status;
+  for (GroupId load_count = 1;;) {
+    const auto [candidate, omitted_id] = search_groups(request);
+    if (omitted_id && load_status.is_ok()) {
+      load_status = co_await cluster_.load_groups(*omitted_id, *omitted_id + load_count, timeouts::kStallTimeout);
+      // The doubling keeps the cost of the repeated searches linear in a long range of unwritable groups.
+      load_count = std::min(2 * load_count + GroupMirror::kGroupsPerChunk, map_.get_groups().get_end_id());
+      continue;
+    }
+    if (!candidate && omitted_id) co_return load_status;
     if (!candidate) co_return explain_unwritable_cluster();
     if (candidate->has_room || !is_queued) co_return reserve_group(*candidate, request.offered_bytes);
     co_await monitor_.wait_for_write_room(get_time() + DriveMonitor::kCheckInterval);
@@ -36,14 +47,25 @@ Task<Result<GroupSelector::Placement>> GroupSelector::place_stripe(Request reque
 }
 
 Duration GroupSelector::estimate_best_delay(const Request& request) {
-  const std::optional<Candidate> candidate = find_candidate(request);
+  const std::optional<Candidate> candidate = search_groups(request).best;
   return candidate ? candidate->delay : Duration::max();
 }
 
-std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(const Request& request) {
+Task<> GroupSelector::load_start_group() {
+  for (int draw_count = 0; draw_count < kMaxStartDrawCount && last_group_ == 0; ++draw_count) {
+    const GroupId id = get_random()() % map_.get_groups().get_end_id();
+    // After a timeout the request continues, and the next search waits for it.
+    const bool is_loaded = (co_await cluster_.load_groups(id, id + 1, timeouts::kStallTimeout)).is_ok();
+    if (last_group_ == 0 && (!is_loaded || std::ranges::binary_search(groups_.list_open_groups(), id)))
+      last_group_ = id;
+  }
+}
+
+GroupSelector::SearchResult GroupSelector::search_groups(const Request& request) {
+  const GroupMirror& table = map_.get_groups();
   const int widest_data_count = groups_.get_widest_layout().data_count;
   const std::vector<GroupId>& groups = groups_.list_open_groups();
-  if (groups.empty()) return std::nullopt;
+  if (groups.empty()) return {std::nullopt, table.find_omitted_id(0, table.get_end_id())};
   if (last_group_ == 0) last_group_ = groups[get_random()() % groups.size()];
   const size_t start = std::ranges::upper_bound(groups, last_group_) - groups.begin();
 
@@ -57,16 +79,23 @@ std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(const Requ
       std::max(kMinExaminedGroupCount, kExaminationBudget / (map_.get_servers().get_records().size() + 1));
   size_t examined_count = 0;
   proto::GroupRecord group;
-  for (size_t step = 0; step < groups.size() && examined_count < max_examined_count; ++step) {
-    map_.get_groups().load(groups[(start + step) % groups.size()], group);
+  GroupId last_id = last_group_;  // Of the searched range, which wraps around and can be the whole table.
+  for (size_t step = 0; step < groups.size(); ++step) {
+    table.load(groups[(start + step) % groups.size()], group);
     if (!map_.is_group_writable(group)) continue;
     ++examined_count;
     const Candidate candidate = rate_group(group, request, widest_data_count);
     if (!best || get_order(candidate) < get_order(*best)) best = candidate;
     const bool is_ideal = candidate.rank == Rank::kWidest && candidate.delay == 0s;
-    if (is_ideal && (candidate.has_room || ++full_count == kMaxFullGroupCount)) break;
+    if ((is_ideal && (candidate.has_room || ++full_count == kMaxFullGroupCount)) ||
+        examined_count == max_examined_count) {
+      last_id = group.id();
+      break;
+    }
   }
-  return best;
+  if (last_id > last_group_) return {best, table.find_omitted_id(last_group_ + 1, last_id)};
+  const std::optional<GroupId> omitted_id = table.find_omitted_id(last_group_ + 1, table.get_end_id());
+  return {best, omitted_id ? omitted_id : table.find_omitted_id(0, last_id + 1)};
 }
 
 GroupSelector::Candidate GroupSelector::rate_group(const proto::GroupRecord& group, const Request& request,

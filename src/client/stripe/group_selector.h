@@ -34,7 +34,8 @@ class GroupSelector {
     std::vector<std::unique_ptr<DriveMonitor::WriteReservation>> reservations;  // By slot.
   };
 
-  GroupSelector(const ClusterMap& map, DriveMonitor& monitor) : map_(map), monitor_(monitor), groups_(map) {}
+  GroupSelector(ClusterClient& cluster, DriveMonitor& monitor)
+      : cluster_(cluster), map_(cluster.get_map()), monitor_(monitor), groups_(map_) {}
 
   // Waits, in order of arrival, for room in the drives' queues. Returns kNoSpace or kUnavailable if no group is
   // writable.
@@ -59,7 +60,14 @@ class GroupSelector {
     Duration delay{};  // Of the slowest member in `slots`.
   };
 
-  std::optional<Candidate> find_candidate(const Request& request);
+  struct SearchResult {
+    std::optional<Candidate> best;
+    std::optional<GroupId> first_omitted_id;  // The first group that the search skipped because the map omits it.
+  };
+
+  // Starts the walk at a random open group, which a partial map may still omit.
+  Task<> load_start_group();
+  SearchResult search_groups(const Request& request);
   Candidate rate_group(const proto::GroupRecord& group, const Request& request, int widest_data_count) const;
   // Returns 0 unless the drive is to be avoided.
   Duration estimate_delay(DriveId drive, const Request& request) const;
@@ -67,6 +75,7 @@ class GroupSelector {
   Placement reserve_group(const Candidate& candidate, uint64_t offered_bytes);
   Status explain_unwritable_cluster() const;
 
+  ClusterClient& cluster_;
   const ClusterMap& map_;
   DriveMonitor& monitor_;
   WritableGroups groups_;

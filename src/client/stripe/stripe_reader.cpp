@@ -85,7 +85,13 @@ Task<Result<BufferChain>> StripeReader::read_range(const proto::Stripe& stripe, 
   const ClusterMap& map = cluster_.get_map();
   for (uint32_t attempt_count = 0;; ++attempt_count) {
     const proto::GroupRecord* group = map.get_groups().find(stripe.group_id());
-    Status failure = check_group(group, parameters.layout);
+    Status failure;
+    if (group == nullptr) {
+      failure =
+          co_await cluster_.load_groups(stripe.group_id(), stripe.group_id() + 1, timeouts::kProgressCheckInterval);
+      group = map.get_groups().find(stripe.group_id());
+    }
+    if (failure.is_ok()) failure = check_group(group, parameters.layout);
     size_t lost_count = 0;
     if (failure.is_ok()) {
       const uint64_t group_version = group->version();

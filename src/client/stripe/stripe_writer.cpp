@@ -25,7 +25,7 @@ Task<Result<StripeId>> allocate_id_for_placement(const GroupSelector::Placement&
 StripeWriter::StripeWriter(ClusterClient& cluster, std::shared_ptr<DriveMonitor> monitor)
     : cluster_(cluster),
       monitor_(monitor ? std::move(monitor) : std::make_shared<DriveMonitor>(cluster)),
-      selector_(cluster.get_map(), *monitor_) {}
+      selector_(cluster, *monitor_) {}
 
 uint32_t StripeWriter::get_full_stripe_size() const { return selector_.get_widest_layout().get_capacity(); }
 

@@ -22,9 +22,10 @@ StripeLayout WritableGroups::get_full_layout(const proto::GroupRecord& group) co
 }
 
 void WritableGroups::apply_changes() const {
-  if (epoch_ == map_.get_epoch()) return;
+  const GroupMirror& groups = map_.get_groups();
+  if (epoch_ == map_.get_epoch() && added_chunk_count_ == groups.get_added_chunks().size()) return;
   bool has_new_set = false;
-  map_.get_groups().visit_changes(std::exchange(epoch_, map_.get_epoch()), [&](const proto::GroupRecord& group) {
+  const auto apply_group = [&](const proto::GroupRecord& group) {
     const StripeLayout layout = get_full_layout(group);
     const bool is_open =
         !group.is_closed() && !group.is_retired() && parse_layout(serialize_layout(choose_layout(layout, 1))).is_ok();
@@ -36,7 +37,14 @@ void WritableGroups::apply_changes() const {
     if (data_count > 0) ++group_counts_by_data_count_[data_count];
     if (old_data_count > 0) --group_counts_by_data_count_[old_data_count];
     return true;
-  });
+  };
+  groups.visit_changes(std::exchange(epoch_, map_.get_epoch()), apply_group);
+  for (proto::GroupRecord group; added_chunk_count_ < groups.get_added_chunks().size(); ++added_chunk_count_) {
+    const GroupId first_id = groups.get_added_chunks()[added_chunk_count_];
+    for (GroupId id = first_id; id < first_id + GroupMirror::kGroupsPerChunk; ++id) {
+      if (groups.load(id, group)) apply_group(group);
+    }
+  }
   if (has_new_set) {
     open_groups_.clear();
     for (GroupId id = 0; id < data_counts_.size(); ++id) {

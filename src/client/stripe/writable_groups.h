@@ -9,7 +9,7 @@
 namespace dcfs {
 
 // The groups that may accept new stripes. It follows the map by its changes, so its cost does not depend on the size
-// of the table.
+// of the table. It lacks the groups that a partial map omits.
 class WritableGroups {
  public:
   explicit WritableGroups(const ClusterMap& map) : map_(map) {}
@@ -29,6 +29,7 @@ class WritableGroups {
 
   const ClusterMap& map_;
   mutable uint64_t epoch_ = 0;
+  mutable size_t added_chunk_count_ = 0;
   mutable std::vector<uint8_t> data_counts_;  // By id. 0 unless the group is open.
   mutable std::map<uint8_t, size_t, std::greater<>> group_counts_by_data_count_;
   mutable std::vector<GroupId> open_groups_;

@@ -265,8 +265,8 @@ Task<> ReplicaDriver::probe_silent_voter(VoteTicket ticket, Address address) {
 Task<> ReplicaDriver::send_append_request(OutgoingRequest<Append, AppendTicket> outgoing) {
   outgoing.request.mutable_header()->set_source_address(options_.address);
   outgoing.ticket.is_unconfirmed_address = has_unconfirmed_address(outgoing.ticket.follower_id);
-  const CallOptions options{.timeout =
-                                outgoing.ticket.has_entries ? timeouts::kCallTimeout : timeouts::kPeerCallTimeout};
+  // The leader's ticks detect a silent follower. A late response to a heartbeat still confirms its round.
+  const CallOptions options{.timeout = timeouts::kCallTimeout};
   const auto response = co_await endpoint_.call<Append>(get_address(outgoing.ticket.follower_id, outgoing.address),
                                                         std::move(outgoing.request), options);
   core_.handle_append_result(outgoing.ticket, response.is_ok() ? &*response : nullptr, get_time());

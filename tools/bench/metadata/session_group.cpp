@@ -23,7 +23,8 @@ Task<Status> run_all(std::vector<Task<Status>> tasks) {
 SessionGroup::Client::Client(const ClientConfig& config, const Credential& credential)
     : transport(create_tcp_transport(credential, config.encrypt_piece_traffic)),
       endpoint(*transport),
-      cluster(endpoint, shuffle_addresses(config.servers), ClusterClient::MapSource::kAnyServer),
+      cluster(endpoint, shuffle_addresses(config.servers), ClusterClient::MapSource::kAnyServer,
+              ClusterClient::kDefaultInitialGroupCount),
       file_system(cluster, config.file_system) {}
 
 SessionGroup::SessionGroup(ClientConfig config, Credential credential, size_t client_count, size_t thread_count)

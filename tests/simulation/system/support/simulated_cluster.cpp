@@ -68,7 +68,8 @@ SimulatedClient& SimulatedCluster::create_client(Role role) {
     client.transport = client.process->create_transport(role);
     client.endpoint = std::make_unique<RpcEndpoint>(*client.transport);
     const std::vector<Address> seeds = role == Role::kAdministrator ? list_addresses() : list_seeds();
-    client.cluster = std::make_unique<ClusterClient>(*client.endpoint, seeds, ClusterClient::MapSource::kAnyServer);
+    client.cluster = std::make_unique<ClusterClient>(*client.endpoint, seeds, ClusterClient::MapSource::kAnyServer,
+                                                     role == Role::kClient ? options_.initial_group_count : 0);
     client.scope = std::make_unique<TaskScope>();
   });
   return client;

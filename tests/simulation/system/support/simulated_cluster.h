@@ -41,7 +41,8 @@ struct SimulatedClusterOptions {
   uint64_t network_bandwidth = 0;
   std::map<std::string, std::string> settings;
   RaftOptions raft;
-  MachineLimits limits;  // Of every server and client.
+  MachineLimits limits;                                                    // Of every server and client.
+  GroupId initial_group_count = ClusterClient::kDefaultInitialGroupCount;  // Of the processes with the client role.
 };
 
 // A server's production code on a simulated process. Its drives and its key-value engine outlive crashes.
