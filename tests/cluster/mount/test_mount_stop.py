@@ -10,6 +10,7 @@ import subprocess
 
 import pytest
 from harness import MIB, make_data, run_command, wait_until
+from system_calls import requires_root
 
 
 def get_device(path):
@@ -17,7 +18,7 @@ def get_device(path):
         return path.stat().st_dev
 
 
-@pytest.mark.parametrize("is_detached", [True, False])
+@pytest.mark.parametrize("is_detached", [True, pytest.param(False, marks=requires_root)])
 def test_a_stopped_mount_leaves_its_successor_in_place(cluster, is_detached):
     mount = cluster.mount()
     (mount / "file").write_bytes(b"data")
@@ -26,11 +27,14 @@ def test_a_stopped_mount_leaves_its_successor_in_place(cluster, is_detached):
     if is_detached:
         run_command("fusermount3", "-uz", mount)
     old_device = get_device(mount)
+    if not is_detached:
+        run_command("mount", "-t", "tmpfs", "none", mount)  # A mount directly on top of another is refused.
+    covered_device = get_device(mount)
     new_process = subprocess.Popen(
         [*cluster.client_command, "mount", "--foreground", "--config", cluster.config, mount]
     )
     try:
-        wait_until(lambda: get_device(mount) != old_device)
+        wait_until(lambda: get_device(mount) != covered_device)
         old_process.terminate()
         assert old_process.wait(60) == 0
         assert (mount / "file").read_bytes() == b"data"
@@ -38,6 +42,8 @@ def test_a_stopped_mount_leaves_its_successor_in_place(cluster, is_detached):
         os.close(descriptor)
         new_process.terminate()
         assert new_process.wait(60) == 0
+        if not is_detached:
+            run_command("umount", mount)
     assert is_detached == (get_device(mount) == old_device)
 
 
