@@ -79,14 +79,22 @@ void CachedSizes::start_lowering(InodeId inode, const std::shared_ptr<File>& fil
 }
 
 Task<> CachedSizes::lower_after_write(InodeId inode, std::shared_ptr<File> file, LateWrites::iterator write) {
-  std::set<pid_t> threads{write->first};
-  const bool has_finished = has_dropped_pages(write->first);
+  const pid_t writer = write->first;
+  const bool has_finished = has_dropped_pages(writer);
+  bool is_applied = false;
   // A thread that waits for a page outside the range is in its next call.
-  co_await wait_until_replies_applied(threads, [&file, range = write->second.expand_to_blocks()](pid_t thread) {
+  const auto check_applied = [&, range = write->second.expand_to_blocks()](pid_t thread) {
     const bool is_being_read =
         std::ranges::any_of(file->page_reads, [range](const PageRead& read) { return read.range.overlaps(range); });
-    return is_being_read ? has_dropped_pages(thread) : has_applied_size(thread);
-  });
+    return is_applied = is_being_read ? has_dropped_pages(thread) : has_applied_size(thread);
+  };
+  for (bool is_confirmed = has_finished; !is_confirmed; is_confirmed = check_applied(writer)) {
+    std::set<pid_t> threads{writer};
+    co_await wait_until_replies_applied(threads, check_applied);
+    if (!is_applied) break;
+    // The read of the page that the thread waits for can still be in the kernel's queue.
+    co_await channel_.wait_for_queued_requests(inode);
+  }
   if (!has_finished) file->max_size = std::max(file->max_size, write->second.end);
   file->late_writes.erase(write);
   start_lowering(inode, file);

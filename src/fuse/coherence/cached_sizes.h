@@ -11,6 +11,7 @@
 #include "fuse/coherence/padded_pages.h"
 #include "fuse/coherence/page_truncations.h"
 #include "fuse/procfs/thread_inspection.h"
+#include "fuse/transport/channel.h"
 
 namespace dcfs::fuse {
 
@@ -20,7 +21,8 @@ namespace dcfs::fuse {
 // It may apply or discard any reply, so this tracks bounds, and notifies the kernel only if they allow a wrong size.
 class CachedSizes {
  public:
-  CachedSizes(FileSystem& file_system, KernelNotifier& notifier) : file_system_(file_system), notifier_(notifier) {}
+  CachedSizes(FileSystem& file_system, Channel& channel, KernelNotifier& notifier)
+      : file_system_(file_system), channel_(channel), notifier_(notifier) {}
 
   // Returns the size that the kernel should have, if the file is open.
   std::optional<uint64_t> get_size(InodeId inode) const { return file_system_.get_known_size(inode); }
@@ -166,6 +168,7 @@ class CachedSizes {
   Task<> lower_size(InodeId inode, std::shared_ptr<File> file, Future<bool> may_proceed);
 
   FileSystem& file_system_;
+  Channel& channel_;
   KernelNotifier& notifier_;
   std::unordered_map<InodeId, std::shared_ptr<File>> files_;  // The regular files that the kernel has cached.
   std::unordered_map<pid_t, InodeId> replied_inodes_;  // By thread, from its unversioned reply until its next request.

@@ -20,7 +20,7 @@ struct MountState {
         openers(std::move(opener_ids)),
         nodes(&file_system.get_restart_log()),
         notifier(std::move(threads), channel.get_mount_point(), openers),
-        sizes(file_system, notifier),
+        sizes(file_system, channel, notifier),
         ownerships(notifier, file_system.get_restart_log()),
         nested_mounts(file_system, nodes, notifier, channel.get_mount_point()),
         truncations(file_system, channel, sizes),
