@@ -37,6 +37,10 @@ constexpr bool kIsChange = std::same_as<Method, proto::CreateInode> || std::same
                            std::same_as<Method, proto::SetAttributes> ||
                            std::same_as<Method, proto::SetExtendedAttribute> || std::same_as<Method, proto::SetLock>;
 
+// Their handlers must learn that a call was cancelled or has lost its connection.
+template <typename Method>
+constexpr bool kIsCancellable = kIsChange<Method> || std::same_as<Method, proto::AcquireWriteLease>;
+
 // Voids the deadline of a request if it is destroyed before finish(). The handler outlives such a call, and a client
 // that has died cannot withdraw the request.
 class CancellationRecorder {
@@ -170,7 +174,7 @@ class MetadataService::Dispatcher {
   void add_methods(Role minimum_role) {
     (service_.add_method<Methods>(
          minimum_role, [this](Methods::Request request, CallContext&) { return dispatch<Methods>(std::move(request)); },
-         kIsChange<Methods> ? OnCancellation::kStop : OnCancellation::kContinue),
+         kIsCancellable<Methods> ? OnCancellation::kStop : OnCancellation::kContinue),
      ...);
   }
 
@@ -187,7 +191,9 @@ class MetadataService::Dispatcher {
       co_return make_error(ErrorCode::kUnavailable, "shard {} has {} requests in flight", shard_id, kMaxTasksPerShard);
     }
     std::optional<CancellationRecorder> recorder;
-    if (kIsChange<Method> && request.header().has_deadline()) recorder.emplace(leadership, request.header());
+    if (kIsChange<Method> ? request.header().has_deadline() : kIsCancellable<Method>) {
+      recorder.emplace(leadership, request.header());
+    }
     auto handler = [&leadership, request = std::move(request), start_permit = std::move(start_permit)]() mutable {
       start_permit = {};
       return run_call<Method>(leadership, request);

@@ -71,6 +71,12 @@ Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
   if (request.checks_execution())
     DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, inode_id, session_id));
   co_await leadership.sessions.wait_for_page_invalidations(inode_id, session_id);
+  // If the client has died during these waits, its lease would delay the next claims until its session is silent.
+  if (const std::shared_ptr<Session> session = leadership.sessions.find(session_id);
+      session && session->cancelled_request_ids.contains(request.header().request_id()) && claim.has_waiters()) {
+    co_return make_error(ErrorCode::kUnavailable, "the call of request {} was cancelled",
+                         request.header().request_id());
+  }
 
   proto::ShardCommand command = make_command(request.header());
   command.mutable_grant_write_lease()->set_inode_id(inode_id);
