@@ -129,3 +129,17 @@ failed its final check of the pieces. That does not explain the seed, and cannot
 | --- | --- | --- |
 | 8000073 | Three calls of 5.7 to 5.9 s | Two clients crashed 2.1 s apart, and a server then entered maintenance. The limit now [allows that](bugs/second-client-crash-extends-wait.md). |
 | 8000315 | 15 violations. The three that were printed are calls that ended 11.3 to 11.4 s after a power cut | A server had a very slow processor, as in seed 6000029 |
+
+## Sweeps after release 0.3.0
+
+They ran at the lowest priority on a busy machine, and were stopped far short of the goal of 2,000 seeds each.
+
+| Code | Simulation | Seeds that ended | Failed |
+| --- | --- | --- | --- |
+| `ad045de` | Faults | 144, from 300,001 and 300,101 | 300156 |
+| `ad045de` | Faults, with `--fault-seconds 20 --faults "power loss,limited processor"` | 60 from 310,001 | 310015 and 310059, on latency. The first was traced to [a slow voter](starved-voter.md). |
+| `ad045de` | The two of `RandomRecoveryTest` | 37 and 30, drawn from 300,001 to 301,000 | None |
+| With that fix | Faults | 55 from 320,001 | None |
+
+Seed 300156 is **open**. One of six servers was lost for good, clients filled the cluster, and two more servers were impaired. Only one of the three remaining drives accepted
+writes, so unsynced writes were lost and `fsync` failed.
