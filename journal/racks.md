@@ -11,7 +11,7 @@ eight racks give 4+2 and 47% usable, and three servers in three racks still lose
 | --- | --- |
 | A hierarchy of failure domains | Not built. Domains appear in about 60 files, clients included, and every rule there would need a second level. |
 | The existing key `rack`, which a setting reinterprets | Not built. A server's failure domain would depend on the manager's state, so the restore of an earlier backup would refuse every server, or find groups wider than the cluster. |
-| A second key, `placement_rack`, that only placement reads | Chosen. Clients and stripes do not change. Eight racks at 8+3 give 59.2%. |
+| A second key, `placement_rack`, that only placement reads | Chosen. Stripes do not change, and older clients keep working. Eight racks at 8+3 give 59.2%. |
 
 ## Decisions
 
@@ -30,6 +30,7 @@ eight racks give 4+2 and 47% usable, and three servers in three racks still lose
   Only the bound of the racks needs that width, and dividing each rack into N equal domains lets the existing function compute it.
 - A new cluster built its first table without racks: servers register below the feature level of that field. The commit that raises the level now records the racks.
 - A new leader marked a silent rack `out` at once, because it planned before its detector's first step.
+- Clients took at most two servers for slow, and more for overload. With a slow rack and a slow server, calls took 7.8 s (seed 2165 of `--placement-racks`). A rack now takes only N ranks in their ranking.
 
 ## Measurements
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/racks.h"
 #include "runtime/async/executor.h"
 
 namespace dcfs {
@@ -18,6 +19,14 @@ constexpr Duration kRankingInterval = kEvidenceHalfLife / 64;
 constexpr size_t kMaxSlowDomainCount = 2;
 constexpr size_t kDrivesPerSlowDrive = 16;
 constexpr double kOutlierFactor = 2;
+
+struct RankedDomain {
+  double delay_seconds = 0;
+  size_t drive_count = 0;
+  uint64_t rack = 0;
+
+  auto operator<=>(const RankedDomain&) const = default;
+};
 
 }  // namespace
 
@@ -64,18 +73,29 @@ Duration SlowDriveTable::estimate_delay(DriveId drive, Scope scope, Duration min
 
 void SlowDriveTable::rank_domains() {
   ranking_time_ = get_time();
-  std::vector<std::pair<double, size_t>> ranking;
+  std::vector<RankedDomain> ranking;
   for (const auto& [domain, evidence] : domains_) {
     if (ranking_time_ >= evidence.expiry_time) continue;
-    ranking.emplace_back(evidence.get_discounted_seconds(ranking_time_), evidence.drives.size());
+    const uint64_t rack = get_rack(*map_.find_server_of_drive(*evidence.drives.begin()));
+    ranking.push_back({evidence.get_discounted_seconds(ranking_time_), evidence.drives.size(), rack});
   }
   std::ranges::sort(ranking, std::greater());
-  domain_reference_seconds_ = ranking.size() > kMaxSlowDomainCount ? ranking[kMaxSlowDomainCount].first : 0;
+  size_t max_domain_count = kMaxSlowDomainCount;
+  // With a rack limit, as many servers may be slow as may be lost, so a whole rack takes only that many ranks.
+  if (const ClusterSettings& settings = map_.get_settings(); settings.max_pieces_per_rack > 0) {
+    max_domain_count = settings.parity_piece_count;
+    std::map<uint64_t, uint64_t> rank_counts;  // By rack.
+    for (const RankedDomain& domain : std::exchange(ranking, {})) {
+      if (++rank_counts[domain.rack] <= settings.max_pieces_per_rack) ranking.push_back(domain);
+    }
+  }
+  domain_reference_seconds_ = ranking.size() > max_domain_count ? ranking[max_domain_count].delay_seconds : 0;
   drive_reference_seconds_ = 0;
   const size_t max_drive_count = map_.get_drives().get_records().size() / kDrivesPerSlowDrive;
   for (size_t rank = 0, drive_count = 0; rank < ranking.size() && drive_reference_seconds_ == 0; ++rank) {
-    drive_count += ranking[rank].second;
-    if (rank >= kMaxSlowDomainCount && drive_count > max_drive_count) drive_reference_seconds_ = ranking[rank].first;
+    drive_count += ranking[rank].drive_count;
+    if (rank >= max_domain_count && drive_count > max_drive_count)
+      drive_reference_seconds_ = ranking[rank].delay_seconds;
   }
 }
 
