@@ -13,7 +13,8 @@ namespace dcfs::fuse {
 namespace {
 
 constexpr uint64_t kHiddenNode = UINT64_MAX;
-constexpr size_t kHiddenNameLength = NAME_MAX + 1;  // No directory entry has such a name.
+// No directory entry has such a name, and the internal names of InodeOpener are one byte shorter.
+constexpr size_t kHiddenNameLength = NAME_MAX + 2;
 
 fuse_attr make_attributes(uint64_t node, mode_t file_type) {
   return {.ino = node, .size = 1, .mode = file_type | S_IRWXU, .nlink = 1};
