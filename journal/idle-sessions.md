@@ -16,3 +16,8 @@ and kept it for a minute after its last use. 12,000 processes that started and t
 
 A renewal's response has the count, and the client decides, so the lease rules and the log are unchanged. Closing and reopening cost two log entries and the cached metadata.
 A mount keeps the minute, because its kernel's pages would go too. A process that resolves an absolute path every second still keeps its session with shard 0.
+
+## Measurement
+
+One run with the 12,000 clients, on four cores that other work also used: 8,000 had connected after a minute, no call failed, and the longest create took 4.1 s.
+That misses the goal that all connect. The old version did not run beside it, so the run shows no gain by itself.
