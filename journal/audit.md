@@ -233,7 +233,7 @@ exemption removed (`fuse.md`).
 
 `test_vectored_writes_of_tiny_segments_tear_no_block_unless_descheduled` was reviewed likewise. It is weaker than the test
 that it replaced, because it accepts a tear after a measured delay of the hold's timeout. That matches the mechanism and
-the documented limit, not P2 as stated, so that gap stayed open until [the mount learnt the length of a call](cut-calls.md).
+the documented limit, not P2 as stated, so that gap stayed open until [the mount learnt the length of a call](split-calls.md).
 
 ### Runs on one machine
 

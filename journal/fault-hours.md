@@ -8,7 +8,7 @@ No full hour of `dcfs bench faults` had passed, and its checks were weaker than 
 
 | Change | Effect |
 | --- | --- |
-| No exemption for half blocks or for sizes | Stricter ([cut-calls.md](cut-calls.md)) |
+| No exemption for half blocks or for sizes | Stricter ([split-calls.md](split-calls.md)) |
 | The workload makes `O_DSYNC` writes and calls with up to 1,024 vectors | Stricter |
 | The 2 s and 5 s limits apply once, not once per overlapping fault. A client fault adds 3 s to the latter. | Stricter |
 | The last bytes of a read that a client fault cuts inside a 16-byte cell are not decoded | Removes a false alarm that the new vectors caused |

@@ -49,7 +49,7 @@ of the daemon's profile. That deserves another trial on an idle machine.
 
 ## Calls that are cut inside a block
 
-This was the first design, and remains as the fallback of [the second](cut-calls.md).
+This was the first design, and remains as the fallback of [the second](split-calls.md).
 
 A vectored call is also cut after 256 segments, and nothing in the request says so. Every request of 256 bytes or more that
 ends inside a block is therefore reported as possibly continuing. The threshold was 4 KiB at first, because a hold delays

@@ -134,7 +134,7 @@ typedef struct dcfs_read_completion {
 int dcfs_create_read_queue(dcfs_client* client, size_t depth, dcfs_read_queue** queue);
 // Cancels the remaining reads. Their buffers are not written to.
 int dcfs_destroy_read_queue(dcfs_read_queue* queue);
-// Starts all `count` reads, or none: -EAGAIN if the queue lacks the room, -EINVAL or -EBADF if a request is invalid.
+// Starts all `count` reads, or none: -EAGAIN if the queue lacks the space, -EINVAL or -EBADF if a request is invalid.
 int dcfs_submit_reads(dcfs_read_queue* queue, const dcfs_read_request* requests, size_t count);
 // Waits until `min_count` reads have completed, or all that are in the queue, or for `timeout_ms` unless that is
 // negative. Returns the number of completions stored, at most `max_count`, in any order. A buffer is written to only

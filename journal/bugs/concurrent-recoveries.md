@@ -9,7 +9,7 @@
   expiry only lets a rerun take over. The manager cannot grant the lock, because it may be what is lost.
   A command that has been slow or suspended for 4 s surveys again before its next activation.
 - **Cost.** A rerun after an interruption waits up to 3 s. A server that restarts during a recovery fails it.
-- **Tests.** `ConcurrentRecoveryTest.TwoCommandsFoundAGroupOnce` and `ACommandThatWasSuspendedReplacesNothingThatAnotherHasFounded`;
+- **Tests.** `ConcurrentRecoveryTest.TwoCommandsFoundAGroupOnce` and `ACommandThatWasSuspendedReplacesNothingThatAnotherHasBootstrapped`;
   `RecoveryExclusionTest.AGroupThatReturnsWhileTheCommandIsSuspendedIsNotReplaced`.
 
 ## Two commands waited for each other

@@ -5,4 +5,4 @@
 - **Cause.** A rejected handshake has the same error codes as a handler's refusal, and `call_leader` took it for the leader's final answer.
 - **Fix.** After `kPermissionDenied` or `kUnsupported` it pings the same route. If that fails too, it searches for the leader.
 - **Cost.** One ping after each such refusal.
-- **Test.** `AStrangerAtADeadLeadersAddressIsNotTakenForIt`.
+- **Test.** `RejectsForeignClusterListenerAtLeaderAddress`.

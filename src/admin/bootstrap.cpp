@@ -55,27 +55,28 @@ Task<Result<std::vector<Description>>> describe_servers(RpcEndpoint& endpoint, c
   co_return descriptions;
 }
 
-// The founders are a function of the servers, so that a repeated attempt completes the same group.
-Result<std::vector<proto::RaftMember>> choose_founders(const std::vector<Description>& descriptions,
-                                                       const ClusterSettings& settings) {
-  std::vector<proto::RaftMember> founders;
+// The initial members are a function of the servers, so that a repeated attempt completes the same group.
+Result<std::vector<proto::RaftMember>> select_initial_members(const std::vector<Description>& descriptions,
+                                                              const ClusterSettings& settings) {
+  std::vector<proto::RaftMember> initial_members;
   std::set<uint64_t> domains;
   std::map<ServerId, proto::ServerRecord> servers;
   std::map<uint64_t, uint32_t> founder_counts;  // By rack.
   for (const Description& description : descriptions) {
     const proto::ServerRecord& server = description.server();
     servers[server.id()] = server;
-    if (!domains.insert(get_failure_domain(server)).second || founders.size() == get_raft_replica_count(settings))
+    if (!domains.insert(get_failure_domain(server)).second ||
+        initial_members.size() == get_raft_replica_count(settings))
       continue;
     if (settings.max_pieces_per_rack > 0 && founder_counts[get_rack(server)]++ >= settings.max_pieces_per_rack)
       continue;
-    auto& founder = founders.emplace_back();
-    founder.set_server_id(server.id());
-    founder.set_address(server.address());
+    auto& initial_member = initial_members.emplace_back();
+    initial_member.set_server_id(server.id());
+    initial_member.set_address(server.address());
   }
   DCFS_RETURN_IF_ERROR(check_domain_count(settings, domains.size(), descriptions.front().server().has_rack()));
   DCFS_RETURN_IF_ERROR(check_rack_settings(settings, servers));
-  return founders;
+  return initial_members;
 }
 
 // True if some server has run as part of a cluster whose manager was elected.
@@ -119,25 +120,27 @@ Task<Result<recovery::DriveSurveys>> survey_empty_servers(RpcEndpoint& endpoint,
 }
 
 // Raft tells its members from the replicas of an earlier `dcfs init` only by their ids. So those depend on the
-// founders' drives, which a repeated or concurrent attempt shares, and an earlier cluster either lacks or has marked.
-void assign_replica_ids(const recovery::DriveSurveys& surveys, std::vector<proto::RaftMember>& founders) {
+// initial members' drives, which a repeated or concurrent attempt shares, and an earlier cluster either lacks or has
+// marked.
+void assign_replica_ids(const recovery::DriveSurveys& surveys, std::vector<proto::RaftMember>& initial_members) {
   uint64_t hash = 0;
-  for (const proto::RaftMember& founder : founders) {
-    for (const proto::SurveyDrives::Drive& drive : surveys.at(founder.server_id()).drives())
+  for (const proto::RaftMember& initial_member : initial_members) {
+    for (const proto::SurveyDrives::Drive& drive : surveys.at(initial_member.server_id()).drives())
       hash += mix_bits(drive.format_id() + drive.lineage_id());
   }
   ReplicaId replica_id = hash >> 32;
-  for (proto::RaftMember& founder : founders) founder.set_replica_id(++replica_id);
+  for (proto::RaftMember& initial_member : initial_members) initial_member.set_replica_id(++replica_id);
 }
 
-Task<Status> found_manager(RpcEndpoint& endpoint, const std::vector<proto::RaftMember>& founders) {
+Task<Status> found_manager(RpcEndpoint& endpoint, const std::vector<proto::RaftMember>& initial_members) {
   std::vector<Task<Result<proto::CreateReplica::Response>>> calls;
-  for (const auto& founder : founders) {
+  for (const auto& initial_member : initial_members) {
     proto::CreateReplica::Request request;
     request.set_raft_group_id(kManagerRaftGroup);
-    request.set_replica_id(founder.replica_id());
-    request.mutable_founding_members()->Assign(founders.begin(), founders.end());
-    calls.push_back(endpoint.call<proto::CreateReplica>(founder.address(), request, {timeouts::kLongCallTimeout}));
+    request.set_replica_id(initial_member.replica_id());
+    request.mutable_initial_members()->Assign(initial_members.begin(), initial_members.end());
+    calls.push_back(
+        endpoint.call<proto::CreateReplica>(initial_member.address(), request, {timeouts::kLongCallTimeout}));
   }
   for (const auto& result : co_await when_all(std::move(calls))) DCFS_CO_RETURN_IF_ERROR(result);
   co_return Status();
@@ -191,11 +194,11 @@ Task<Status> initialize_cluster(ClusterClient& cluster, std::vector<Address> add
   RpcEndpoint& endpoint = cluster.get_endpoint();
   DCFS_CO_ASSIGN_OR_RETURN(const ClusterSettings parsed_settings, parse_settings(settings));
   DCFS_CO_ASSIGN_OR_RETURN(const auto descriptions, co_await describe_servers(endpoint, addresses));
-  DCFS_CO_ASSIGN_OR_RETURN(auto founders, choose_founders(descriptions, parsed_settings));
+  DCFS_CO_ASSIGN_OR_RETURN(auto initial_members, select_initial_members(descriptions, parsed_settings));
   if (!co_await has_manager_history(endpoint, descriptions)) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto surveys, co_await survey_empty_servers(endpoint, addresses, descriptions));
-    assign_replica_ids(surveys, founders);
-    DCFS_CO_RETURN_IF_ERROR(co_await found_manager(endpoint, founders));
+    assign_replica_ids(surveys, initial_members);
+    DCFS_CO_RETURN_IF_ERROR(co_await found_manager(endpoint, initial_members));
   }
 
   proto::InitializeCluster::Request request;

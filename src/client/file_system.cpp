@@ -73,7 +73,7 @@ struct FileSystem::Components : client::SessionObserver {
     return locks.list_wait_chains(shard);
   }
   TimePoint get_earliest_lookup_time() const override { return files.get_earliest_lookup_time(); }
-  Task<> wait_for_lease_users(ShardId shard, uint64_t term) override { return files.wait_for_read_holds(shard, term); }
+  Task<> wait_for_lease_users(ShardId shard, uint64_t term) override { return files.wait_for_read_locks(shard, term); }
   Task<bool> wait_for_dropped_pages(ShardId shard, TimePoint deadline) override {
     return files.get_pages().wait_for_shard_invalidation(shard, deadline);
   }
@@ -240,17 +240,17 @@ Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buf
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
   const uint64_t length = data.size();
-  client::RangeHold hold;
-  auto result = co_await client::FileWrite(state, hold, components_->make_guard(std::move(caller)))
+  client::RangeLock range_lock;
+  auto result = co_await client::FileWrite(state, range_lock, components_->make_guard(std::move(caller)))
                     .run(offset, std::move(data), options);
   record_write(start_time, length, result.get_status());
   co_return result;
 }
 
-Result<std::unique_ptr<client::FileWrite>> FileSystem::start_write(FileHandle handle, client::RangeHold& hold,
+Result<std::unique_ptr<client::FileWrite>> FileSystem::start_write(FileHandle handle, client::RangeLock& range_lock,
                                                                    Caller caller) {
   DCFS_ASSIGN_OR_RETURN(auto state, components_->files.get_handle(handle));
-  return std::make_unique<client::FileWrite>(std::move(state), hold, components_->make_guard(std::move(caller)));
+  return std::make_unique<client::FileWrite>(std::move(state), range_lock, components_->make_guard(std::move(caller)));
 }
 
 void FileSystem::record_write(TimePoint start_time, uint64_t length, const Status& status) {
@@ -287,8 +287,8 @@ Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t off
                                                  std::optional<Caller> caller) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
-  const auto read_contents = [&](client::RangeHold* hold) {
-    return components_->reader.read(*state, offset, length, {}, hold);
+  const auto read_contents = [&](client::RangeLock* range_lock) {
+    return components_->reader.read(*state, offset, length, {}, range_lock);
   };
   client::MutationGuard guard;
   if (caller) guard = components_->make_guard(*std::move(caller));

@@ -99,7 +99,8 @@ class FileSystem {
   Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, FileWriteOptions options = {},
                                Caller caller = {});
   // For a caller that runs the steps of write() itself, and then adds each request to the statistics.
-  Result<std::unique_ptr<client::FileWrite>> start_write(FileHandle handle, client::RangeHold& hold, Caller caller);
+  Result<std::unique_ptr<client::FileWrite>> start_write(FileHandle handle, client::RangeLock& range_lock,
+                                                         Caller caller);
   void record_write(TimePoint start_time, uint64_t length, const Status& status);
   // Changes OpenFlags::is_direct.
   void set_direct_reads(FileHandle handle, bool is_direct);
@@ -118,7 +119,7 @@ class FileSystem {
   // Makes all clients' writes to the file so far durable. Once writes to the file have been lost, it and reads fail for
   // good on the handles that were open. If nobody has seen that error, it fails once on a later handle too.
   Task<Status> sync(FileHandle handle);
-  // The same for this client's writes, at each close of a descriptor. It ignores a loss from before the handle, and
+  // Like sync(), for this client's writes, at each close of a descriptor. It ignores a loss from before the handle, and
   // does not count as seen.
   Task<Status> flush(FileHandle handle);
   // Makes this client's writes to all files durable. Fails while writes through an open handle do, and for each loss
@@ -141,9 +142,9 @@ class FileSystem {
   Task<Status> write_back(FileHandle handle, uint64_t offset, Buffer data);
   // Drops the kernel's pages of a range, after their write-backs.
   Task<> invalidate_pages(InodeId inode, uint64_t offset, uint64_t length);
-  // The same for all pages that may be dirty.
+  // Calls invalidate_pages() for all pages of `inode` that may be dirty.
   Task<> write_back_pages(InodeId inode);
-  // The same for all pages of all open files.
+  // Calls invalidate_pages() for all pages of all open files.
   Task<> invalidate_accessible_pages();
   // Returns when another process must begin to drop those pages if this one stops running now, so that they are gone
   // before any lease or lock can be revoked.

@@ -107,10 +107,10 @@ proto::MapDelta ClusterMap::make_delta(uint64_t since_epoch) const {
   proto::MapDelta delta;
   delta.set_since_epoch(since_epoch);
   delta.set_latest_epoch(epoch_);
-  // Only the group table is large enough to need cutting.
-  const uint64_t cut_epoch =
+  // Only the group table is large enough to need splitting.
+  const uint64_t last_included_epoch =
       groups_.pack_changes(skip_older_generations(since_epoch), kMaxGroupsPerDelta, *delta.mutable_packed_groups());
-  delta.set_epoch(cut_epoch != 0 ? cut_epoch : epoch_);
+  delta.set_epoch(last_included_epoch != 0 ? last_included_epoch : epoch_);
   add_small_tables(delta);
   return delta;
 }

@@ -84,11 +84,11 @@ class ClusterMap {
   // True if clients may put new stripes in `group`.
   bool is_group_writable(const proto::GroupRecord& group) const;
 
-  // Records that `raft_group` has a generation which begins at `first_term`. Returns false if that is no news.
+  // Records that `raft_group` has a generation which begins at `first_term`. Returns false if that was already known.
   bool add_generation(RaftGroupId raft_group, uint64_t first_term);
   // Returns the first term of the latest generation that is in the map or was added.
   uint64_t get_latest_first_term(RaftGroupId raft_group) const;
-  // The same without the added ones.
+  // Returns the first term of the latest generation that is in the map.
   uint64_t get_published_first_term(RaftGroupId raft_group) const;
   // The added generations that the map does not show yet.
   const FirstTerms& get_unpublished_first_terms() const { return unpublished_first_terms_; }
@@ -98,7 +98,7 @@ class ClusterMap {
   // Stores the records of `delta` and advances to its epoch. Each record must carry its own epoch, and
   // `packed_groups` must have passed GroupMirror::validate().
   void apply(const proto::MapDelta& delta);
-  // Returns the changes after `since_epoch`, cut at an epoch boundary if there are too many for one message.
+  // Returns the changes after `since_epoch`, split at an epoch boundary if there are too many for one message.
   proto::MapDelta make_delta(uint64_t since_epoch) const;
   // Returns a delta since epoch 0 with only the chunks of the last `group_count` groups. See GroupMirror.
   proto::MapDelta make_partial_delta(GroupId group_count) const;

@@ -55,9 +55,9 @@ void DriveProber::check_request(DriveId drive, TimePoint send_time) {
     return;
   }
   const Duration interval = std::clamp(age / kAgePerProbeInterval, kMinProbeInterval, kMaxProbeInterval);
-  const TimePoint drive_news_time = std::max({send_time, drives_[drive].reply_time, state.report_time});
+  const TimePoint drive_report_time = std::max({send_time, drives_[drive].reply_time, state.report_time});
   const bool is_due = now >= health_->get_last_answer_time(server->data_address()) + interval ||
-                      now >= drive_news_time + std::max(interval, kMinStallDuration);
+                      now >= drive_report_time + std::max(interval, kMinStallDuration);
   // Without any probe, a queue that advances would end in an error.
   const bool is_required = now >= state.report_time + kMaxProbeInterval;
   if (is_due && (is_required || health_->get_budget().try_spend(ExtraWork::kProbe))) start_probing(*server);

@@ -87,7 +87,7 @@ class GroupMirror {
  private:
   void append(const proto::GroupRecord& record, std::string_view serialized, uint64_t log_epoch);
   void index_entry(const Entry& entry);
-  // Moves the current records to a new log, which has room for half as many again and for `extra_size` more bytes.
+  // Moves the current records to a new log, which has space for half as many again and for `extra_size` more bytes.
   void compact(size_t extra_size);
   std::span<const Entry>::iterator find_first_change(uint64_t epoch) const;
   bool is_current(const Entry& entry) const { return offsets_[entry.id] == entry.offset; }

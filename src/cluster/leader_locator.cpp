@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kLeaderSilence = timeouts::kMinSilenceTimeout;
 // The longest head start is one election timeout.
 constexpr int kMaxDelayFactor = timeouts::kMaxElectionTimeout / kLeaderSilence;
-// A search asks again at this interval, so that a silent replica does not delay news of an election.
+// A search asks again at this interval, so that a silent replica does not delay the discovery of an election.
 constexpr Duration kQueryInterval = timeouts::kRaftHeartbeatInterval;
 constexpr Duration kSearchDuration = 1s;
 constexpr Duration kDirectQueryInterval = 2s;
@@ -22,10 +22,10 @@ constexpr Duration kDirectQueryInterval = 2s;
 constexpr Duration kQueryIntervalPerServer = 400us;
 // How long the map's server may go without relaying an answer before the replicas are asked directly.
 constexpr Duration kMapServerSilence = 2 * kLeaderSilence;
-// The same, for a leader that the replicas follow. The map's server may be cut off from it, as a server that is its own
-// source certainly is, and must find another route before its heartbeats are overdue.
+// Replaces kMapServerSilence for a leader that the replicas follow. The map's server may be cut off from it, as a
+// server that is its own source certainly is, and must find another route before its heartbeats are overdue.
 constexpr Duration kRelayedLeaderSilence = 3 * kLeaderSilence;
-// The manager is founded on the servers with the lowest ids, which usually come first.
+// The manager is bootstrapped on the servers with the lowest ids, which usually come first.
 constexpr size_t kPreferredSeedCount = 5;
 // If most replicas have not answered by then, they are asked through other servers.
 constexpr Duration kIndirectQueryDelay = 3 * kLeaderSilence;

@@ -38,7 +38,7 @@ std::vector<EncodedPiece> encode_stripe(StripeId stripe, const StripeLayout& lay
 // Returns kCorruption unless `range` has a valid shape, and every block matches its checksum, which is bound to the
 // stripe id, the piece index and the offset.
 Status verify_piece_range(StripeId stripe, const StripeLayout& layout, const PieceRange& range);
-// The same without the checksums.
+// Like verify_piece_range(), without the checksums.
 Status check_range_shape(const StripeLayout& layout, const PieceRange& range);
 
 }  // namespace dcfs

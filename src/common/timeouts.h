@@ -66,7 +66,8 @@ static_assert(kMinSilenceTimeout + kStallTimeout < kDefaultDownTimeout, "clients
 inline constexpr Duration kPeerCallTimeout = kDefaultDownTimeout;
 // A call that waits for a commit, and so must outlast one failover.
 inline constexpr Duration kCallTimeout = kIoErrorDeadline / 6;
-// The same if a failure is costly, so that it must outlast both tolerated faults. Also a wait for the manager's map.
+// Replaces kCallTimeout if a failure is costly, so that it must outlast both tolerated faults. Also a wait for the
+// manager's map.
 inline constexpr Duration kLongCallTimeout = 2 * kCallTimeout;
 // A step of a metadata recovery, during which servers and Raft groups start.
 inline constexpr Duration kRecoveryStepTimeout = kIoErrorDeadline;
@@ -133,8 +134,8 @@ inline constexpr Duration kNoProgressTimeout = kIoErrorDeadline * 5 / 6;
 inline constexpr Duration kRecallProgressTimeout = kIoErrorDeadline * 2 / 3;
 // A read of a stripe fails after this long without progress.
 inline constexpr Duration kReadTimeout = kIoErrorDeadline * 3 / 5;
-// The same for a stripe that has just failed for lack of pieces, which an application asks for again after a short
-// count.
+// Replaces kReadTimeout for a stripe that has just failed for lack of pieces, which an application asks for again after
+// a short count.
 inline constexpr Duration kRepeatedReadTimeout = kPeerCallTimeout;
 // How often a waiting call checks for progress.
 inline constexpr Duration kProgressCheckInterval = kIoErrorDeadline / 30;

@@ -225,7 +225,7 @@ Task<Status> Journal::reclaim_space(uint64_t block_count) {
 Task<Status> Journal::persist_tail(uint64_t block_count) {
   // Only the loss of records that a compaction had just copied can cause this.
   if (ring_.get_used_block_count() + block_count > ring_.get_capacity()) {
-    co_return make_error(ErrorCode::kCorruption, "the journal has no room to compact {} blocks", block_count);
+    co_return make_error(ErrorCode::kCorruption, "the journal has no space to compact {} blocks", block_count);
   }
   const uint64_t end_sequence = ring_.get_bounds().head_sequence + block_count;
   while (end_sequence > superblock_writer_.get_oldest_tail_sequence() + ring_.get_capacity()) {

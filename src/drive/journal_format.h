@@ -69,7 +69,7 @@ struct JournalBlockHeader {
   uint32_t epoch = 0;           // Differs for each opening of the drive, so that no rewritten block equals a torn one.
   uint16_t index_in_batch = 0;  // The blocks before `sequence - index_in_batch` were durable when this was written.
   uint16_t record_count = 0;
-  uint64_t drive_block_count = 0;  // Stored at kDriveBlockCountOffset, if the records leave room. Not decoded.
+  uint64_t drive_block_count = 0;  // Stored at kDriveBlockCountOffset, if the records leave space. Not decoded.
 };
 
 // Fills `block`, and returns its checksum. Ignores `header.checksum` and `header.record_count`.

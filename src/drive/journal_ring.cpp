@@ -14,7 +14,8 @@ constexpr uint64_t kMinBatchesPerRing = 16;
 constexpr uint64_t kBatchesPerReplayRead = 4;
 // Stands for the checksum of a block that a replay found damaged. A later replay may find that block intact.
 constexpr uint32_t kUnknownChecksum = 0;
-// For a batch of deletions and the compaction that makes room for it. After its first lap, the whole ring is allocated.
+// For a batch of deletions and the compaction that makes space for it. After its first lap, the whole ring is
+// allocated.
 constexpr uint64_t kMinReservedBlockCount = 2 * kMaxBatchSize;
 constexpr Duration kSpaceRetryDelay = 1s;
 // A drive that commits nothing cannot be reconciled and frees no space, so in the end it is rebuilt.

@@ -44,7 +44,7 @@ class PieceStore {
   // `offset` and `length` are multiples of kBlockSize. A kMaintenance read takes nothing from a cache.
   // Returns kNotFound if there is no such piece. A concurrent deletion never yields another piece's bytes.
   Task<Result<StoredRange>> read_piece(PieceKey key, uint32_t offset, uint32_t length, IoOrigin origin);
-  // The same without the blocks in `omitted`.
+  // Like read_piece(), without the blocks in `omitted`.
   virtual Task<Result<StoredBlocks>> read_blocks(PieceKey key, uint32_t offset, uint32_t length, IoOrigin origin,
                                                  BlockSet omitted) = 0;
   // Ignores missing pieces. Works on a full drive. Returns once the deletion is durable.

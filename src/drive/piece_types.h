@@ -34,7 +34,7 @@ struct StoredRange {
   std::string checksums;
 };
 
-// The same with only some of the range's blocks. The checksums cover the whole range.
+// A StoredRange with only some of its blocks. The checksums cover the whole range.
 struct StoredBlocks {
   BufferChain data;
   std::string checksums;

@@ -19,7 +19,8 @@ class ScheduledDevice {
 
   // A failed read does not set the failure.
   Task<Status> read(ExtentList extents, Buffer destination, IoOrigin origin);
-  // The same, but a fast device also reads short gaps between the extents, to save operations. The result omits them.
+  // Like read(), but a fast device also reads short gaps between the extents, to save operations. The result omits
+  // them.
   Task<Result<BufferChain>> read_scattered(ExtentList extents, IoOrigin origin);
   // If the task is cancelled, `pin` is held until the slices that had reached the device have completed.
   // kNoSpace does not set the failure.

@@ -21,7 +21,7 @@ constexpr size_t kCommitMarkSize = 24;
 static_assert(kCommitMarksOffset + kMaxCommitMarkCount * kCommitMarkSize == kBlockSize);
 constexpr uint64_t kMinBlockCount = 2 * kMiB / kBlockSize;
 constexpr uint64_t kMaxBlockCount = uint64_t{1} << 40;
-// 102 bytes of journal per block index a drive that is full of 4 KiB pieces, and leave room for compaction.
+// 102 bytes of journal per block index a drive that is full of 4 KiB pieces, and leave space for compaction.
 constexpr uint64_t kBlocksPerJournalBlock = 40;
 constexpr uint64_t kMinJournalBlockCount = 128;
 constexpr uint64_t kMaxJournalBlockCount = 64 * kGiB / kBlockSize;

@@ -142,7 +142,7 @@ Task<Status> RequestServer::serve() {
     co_return true;
   };
   co_await run_with_deadline(drain(), get_time() + kDrainTimeout);
-  co_await state_->cut_calls.complete_all_writes();
+  co_await state_->split_io_tracker.complete_all_writes();
   co_return status;
 }
 

@@ -27,7 +27,8 @@ namespace dcfs::library {
 // Returns 0 or the negative errno value, and records the thread's error message.
 int convert_result(const Status& status);
 
-// The same for the exception that is being handled, such as std::bad_alloc or a failure to start a thread.
+// Like convert_result(), for the exception that is being handled, such as std::bad_alloc or a failure to start a
+// thread.
 int convert_exception();
 
 template <std::integral Count>

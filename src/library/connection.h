@@ -40,7 +40,7 @@ class Connection {
     return run_call([&] { return function(get_file_system()); });
   }
 
-  // The same for a function of PathOperations. It is repeated if the path changes while it is being resolved.
+  // Runs a function of PathOperations on the event loop. It is repeated if the path changes while it is being resolved.
   template <typename Function>
   auto run_path_task(Function function) {
     PathOperations operations = get_path_operations();

@@ -8,7 +8,7 @@
 namespace dcfs::library {
 namespace {
 
-// Longer calls are cut at multiples of this in the file, which bounds their memory and keeps every block whole.
+// Longer calls are split at multiples of this in the file, which bounds their memory and keeps every block whole.
 constexpr size_t kPartSize = 4 * kMiB;
 constexpr size_t kMaxPartsInFlight = 8;
 constexpr uint32_t kLockWaitMilliseconds = 10'000;

@@ -35,7 +35,7 @@ Status ReadQueue::submit(std::vector<Read> reads) {
     if (is_shut_down_) return make_shutdown_error();
     const size_t used_count = waiting_.size() + started_.size() + finished_.size();
     if (reads.size() > depth_ - used_count) {
-      return make_error(ErrorCode::kWouldBlock, "a queue of depth {} with {} reads has no room for {} more", depth_,
+      return make_error(ErrorCode::kWouldBlock, "a queue of depth {} with {} reads has no space for {} more", depth_,
                         used_count, reads.size());
     }
     waiting_.insert(waiting_.end(), reads.begin(), reads.end());

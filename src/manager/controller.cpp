@@ -229,12 +229,13 @@ void Controller::plan_groups(StateUpdate& update) {
   rebalancer_.plan_changes(reports_.has_backlog(), update);
 }
 
-// Copies on the few drives that have room would be narrower than the budget assumes, and use up that room. So they wait
-// while the rebalancer, which needs all drives up and no rebuild, may still free the others.
+// Copies on the few drives that have space would be narrower than the budget assumes, and use up that space. So they
+// wait while the rebalancer, which needs all drives up and no rebuild, may still free the others.
 proto::ListBlockedGroups::Response Controller::list_blocked_groups() {
   const bool can_rebalance = topology_.up_drives.size() == topology_.drive_count && !planner_.is_rebuilding();
-  const bool may_get_room = can_rebalance && (!rebalancer_.is_balanced() || space_.has_recent_moves());
-  if (may_get_room && topology_.writable_width < topology_.group_width && may_lack_rebuild_space(get_view())) return {};
+  const bool may_gain_capacity = can_rebalance && (!rebalancer_.is_balanced() || space_.has_recent_moves());
+  if (may_gain_capacity && topology_.writable_width < topology_.group_width && may_lack_rebuild_space(get_view()))
+    return {};
   return select_blocked_groups(get_view(), planner_.get_blocked_groups());
 }
 

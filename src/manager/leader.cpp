@@ -105,7 +105,8 @@ Task<> Leader::run_control_loop() {
     StateUpdate membership_update(state_);
     for (const Edit& edit : std::exchange(edits_, {})) edit(membership_update);
     controller_.plan_membership(membership_update);
-    for (const ServerId id : controller_.get_detector().take_excused_servers()) scope_.spawn(probe_late_server(id));
+    for (const ServerId id : controller_.get_detector().take_servers_with_extended_timeout())
+      scope_.spawn(probe_late_server(id));
     co_await commit(membership_update);
     applied_round_ = started_round_;
     round_applied_.notify_all();

@@ -309,10 +309,10 @@ const proto::RaftGeneration* GenerationService::find_generation(RaftGroupId raft
 }
 
 Task<> GenerationService::learn_generations(Generations generations, Addresses manager_addresses) {
-  bool has_news = false;
-  for (const proto::RaftGeneration& generation : generations) has_news |= add_generation(generation);
+  bool has_new_generation = false;
+  for (const proto::RaftGeneration& generation : generations) has_new_generation |= add_generation(generation);
   for (const Address& address : manager_addresses) cluster_.suggest_manager_replica(address);
-  if (!has_news) co_return;
+  if (!has_new_generation) co_return;
   if (cluster_.get_map().is_superseded() && !manager_addresses.empty())
     *known_servers_.mutable_manager_addresses() = std::move(manager_addresses);
   co_await write_store();

@@ -16,7 +16,7 @@ from scenarios import Audit, harness, log, run_scenario
 from workload import MIB, RECORD_SIZES, get_content
 
 
-class CutWorker(CacheWorker):
+class SplitCallWorker(CacheWorker):
     steps = ("write_records", "write_files", *["read_largest_records"] * 3)
 
     def read_largest_records(self):
@@ -25,8 +25,8 @@ class CutWorker(CacheWorker):
             self.check_records(file, len(RECORD_SIZES) - 1)
 
 
-class CutWorkload(CacheWorkload):
-    worker_class = CutWorker
+class SplitCallWorkload(CacheWorkload):
+    worker_class = SplitCallWorker
 
 
 class StressAudit(Audit):
@@ -79,10 +79,10 @@ class StressAudit(Audit):
             while time.monotonic() < deadline:
                 self.inject_two_faults(workload)
 
-    def run_stalled_cuts(self):
+    def run_stalled_split_calls(self):
         """Only large unaligned reads and writes of one file run, while everything stalls for 2 s at a time."""
         self.create_cluster()
-        self.workload_class = CutWorkload
+        self.workload_class = SplitCallWorkload
         with self.run_workload(fragile_clients=()) as workload:
             deadline = time.monotonic() + self.options.duration
             while time.monotonic() < deadline:

@@ -4,7 +4,7 @@
 namespace dcfs {
 namespace {
 
-// Write ids have room for this many.
+// Write ids have space for this many.
 constexpr uint32_t kMaxClientCount = 250;
 
 void print_report(const nlohmann::ordered_json& report, bool is_json) {

@@ -69,7 +69,7 @@ class SimulatedNetwork {
   // Takes as long as a packet between the hosts that is retransmitted while the link is blocked.
   Task<> cross_link(NetworkNode source, NetworkNode destination);
 
-  // The same for the first packet of a connection.
+  // Like cross_link(), for the first packet of a connection.
   Task<> send_connect_packet(NetworkNode source, NetworkNode destination);
 
   std::map<Address, SimulatedListener*>& get_listeners() { return listeners_; }

@@ -5,7 +5,7 @@
 
 namespace dcfs::recovery {
 
-// Sends a state to the founding members of a new generation of a Raft group. Nothing changes before activate().
+// Sends a state to the initial members of a new generation of a Raft group. Nothing changes before activate().
 class GroupImport {
  public:
   GroupImport(RpcEndpoint& endpoint, RaftGroupId raft_group, std::vector<proto::RaftMember> members)

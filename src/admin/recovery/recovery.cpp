@@ -148,7 +148,7 @@ class Recovery {
   Task<Status> plan_recovery() {
     if (backup_ != nullptr) group_count_ = backup_->get_header().groups_size();
     DCFS_CO_ASSIGN_OR_RETURN(const BackupLineage backup_lineage, read_lineage(backup_));
-    for (bool has_news = true; has_news;) {
+    for (bool has_changes = true; has_changes;) {
       DCFS_CO_ASSIGN_OR_RETURN(const auto lost_ids, co_await survey_.find_lost_groups(group_count_));
       group_count_ = std::max(group_count_, survey_.get_group_count());
       lost_groups_.clear();
@@ -165,7 +165,7 @@ class Recovery {
       DCFS_CO_RETURN_IF_ERROR(co_await (is_manager_lost() ? load_manager_state() : check_manager_agrees()));
       DCFS_CO_ASSIGN_OR_RETURN(drives_, co_await survey_.survey_drives());
       const uint32_t implied_count = std::max(count_raft_groups(drives_, get_map()), 1 + count_possible_shards());
-      has_news = (!is_rehearsal() && survey_.add_addresses(get_map())) || implied_count > group_count_;
+      has_changes = (!is_rehearsal() && survey_.add_addresses(get_map())) || implied_count > group_count_;
       group_count_ = std::max(group_count_, implied_count);
     }
     DCFS_CO_ASSIGN_OR_RETURN(lineage_, choose_lineage({survey_, drives_, get_map(), surveyed_lineage_}, options_));
@@ -212,8 +212,8 @@ class Recovery {
     return {};
   }
 
-  // The lost manager may have founded shards since the backup, which left no trace but entries in other shards. While a
-  // server is silent, their replicas may still exist.
+  // The lost manager may have bootstrapped shards since the backup, which left no trace but entries in other shards.
+  // While a server is silent, their replicas may still exist.
   uint32_t count_possible_shards() const {
     const ClusterMap& map = get_map();
     if (!is_map_from_backup() || map.get_settings().shard_count != 0 || !survey_.get_silent_addresses().empty())
@@ -227,8 +227,8 @@ class Recovery {
     return Duration(Executor::get_current().get_wall_time() - backup_->get_header().wall_time_ns());
   }
 
-  // Is above the ids of every shard that a manager has founded since `source`.
-  uint64_t choose_founding_id_floor(const StateSource& source) const {
+  // Is above the ids of every shard that a manager has bootstrapped since `source`.
+  uint64_t choose_initial_id_floor(const StateSource& source) const {
     const proto::RaftGroupRecord* manager = get_map().get_raft_groups().find(kManagerRaftGroup);
     return choose_id_floor(manager == nullptr ? 0 : manager->generation().id_floor(),
                            get_backup_age(source).value_or(0s),
@@ -412,7 +412,7 @@ class Recovery {
     const ShardId shard = get_shard_of_raft_group(id);
     uint64_t last_counter = find_last_counter(survey_, drives_, shard);
     if (group.source.kind == StateSource::Kind::kNone)
-      last_counter = std::max(last_counter, choose_founding_id_floor(group.source));
+      last_counter = std::max(last_counter, choose_initial_id_floor(group.source));
     ShardRewriter rewriter(shard, first_term_, last_counter, get_backup_age(group.source));
     DCFS_CO_RETURN_IF_ERROR(co_await read_source(id, [&](proto::StatePage page) -> Task<Status> {
       DCFS_CO_ASSIGN_OR_RETURN(proto::StatePage rewritten, rewriter.rewrite_page(std::move(page)));
@@ -433,7 +433,7 @@ class Recovery {
                                 drives_.size(), rewritten.moved_slot_count, rewritten.found_group_count));
     group.generation.set_first_term(first_term_);
     set_lineage(lineage_, group.generation);
-    group.generation.set_id_floor(choose_founding_id_floor(group.source));
+    group.generation.set_id_floor(choose_initial_id_floor(group.source));
 
     MemoryStore store;
     manager::ManagerState state(store);

@@ -20,14 +20,14 @@ struct RecoveryOptions {
   RecoveryTarget target = RecoveryTarget::kSameCluster;  // A copy requires `backup_path`.
   bool trusts_backup = false;                            // Restores although drives have pieces of another lineage.
   bool is_dry_run = false;                               // Only reports the plan.
-  bool discards_lost_shards = false;  // Founds a shard empty if it has neither a replica nor a backup.
+  bool discards_lost_shards = false;  // Bootstraps a shard empty if it has neither a replica nor a backup.
   bool is_forced = false;             // The operator states that the silent servers do not run behind a partition.
   Reporter report;
 };
 
-// Founds every Raft group that has lost its quorum anew, from its most advanced survivor or from the backup, repairs
-// the namespace, and leaves garbage collection off. It can be interrupted and run again. Returns kAlreadyExists if
-// there is nothing to recover. Requires the administrator role. docs/recovery.md describes the steps.
+// Bootstraps every Raft group that has lost its quorum anew, from its most advanced survivor or from the backup,
+// repairs the namespace, and leaves garbage collection off. It can be interrupted and run again. Returns kAlreadyExists
+// if there is nothing to recover. Requires the administrator role. docs/recovery.md describes the steps.
 Task<Status> recover_metadata(ClusterClient& cluster, RecoveryOptions options);
 
 }  // namespace dcfs::recovery

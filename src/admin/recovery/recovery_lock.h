@@ -10,7 +10,7 @@ namespace dcfs::recovery {
 //
 // A lock that is not renewed passes to the next recovery, and a server activates an import only for its lock's holder.
 // A recovery that confirms its locks and then surveys the servers therefore sees every replica that another has
-// founded.
+// bootstrapped.
 class RecoveryLock {
  public:
   explicit RecoveryLock(RpcEndpoint& endpoint) : endpoint_(endpoint) {}

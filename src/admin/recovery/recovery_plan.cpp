@@ -10,7 +10,7 @@
 namespace dcfs::recovery {
 namespace {
 
-// Terms stay below 2^62, with room for a million recoveries after a clock that was far ahead.
+// Terms stay below 2^62, with space for a million recoveries after a clock that was far ahead.
 constexpr int64_t kMaxClockGeneration = (int64_t{1} << 32) - (1 << 20);
 
 std::string describe_position(const proto::LogPosition& position) {

@@ -15,7 +15,7 @@ Task<Result<proto::Attributes>> change_attributes(OpenFile& file, const proto::S
     co_await file.pages.invalidate(file.inode, hole.expand_to_blocks());
   }
   DCFS_CO_RETURN_IF_ERROR(co_await file.sync());
-  while (file.holds.contains(is_any_hold)) co_await file.holds.wait_for_existing(is_any_hold);
+  while (file.range_locks.contains(is_any_range_lock)) co_await file.range_locks.wait_for_existing(is_any_range_lock);
   // Appends rely on the size that came with the lease. The next grant brings the new one, whatever happens here.
   if (request.has_size() || request.has_minimum_size()) file.leases.clear();
   file.may_have_set_id_bits |= get_set_id_bits(request.permissions()) != 0;
@@ -53,12 +53,13 @@ Task<Status> set_file_capabilities(OpenFile& file, const proto::SetExtendedAttri
 }
 
 void overlay_buffered_changes(OpenFile& file, proto::Attributes& attributes) {
-  attributes.set_size(std::max({attributes.size(), file.pipeline.get_buffered_end(), file.holds.get_written_end()}));
+  attributes.set_size(
+      std::max({attributes.size(), file.pipeline.get_buffered_end(), file.range_locks.get_written_end()}));
   file.size_watch.observe_size(FileSize::from_proto(attributes));
   // An overwrite counts twice until its commit. Too few bytes would make programs skip data as if it were a hole.
   const uint64_t uncommitted_bytes = file.pipeline.get_buffered_byte_count() +
                                      file.get_possibly_dirty_pages().get_byte_count() +
-                                     (file.holds.contains(is_write_hold) ? kBlockSize : 0);
+                                     (file.range_locks.contains(is_write_lock) ? kBlockSize : 0);
   attributes.set_allocated_bytes(std::min(attributes.allocated_bytes() + uncommitted_bytes, attributes.size()));
   file.pipeline.overlay_attributes(attributes);
 }

@@ -39,14 +39,14 @@ void adopt_lease(OpenFile& file, const proto::LeaseOrder& order, const proto::At
 
 Task<Status> wait_until_writable(OpenFile& file, Range range, LeasePurpose purpose) {
   const TimePoint start_time = get_time();
-  const RangeHolds::Predicate is_conflicting = make_overlap_predicate(range);
+  const RangeLocks::Predicate is_conflicting = make_overlap_predicate(range);
   while (true) {
     if (!file.session.is_valid()) {
       DCFS_CO_RETURN_IF_ERROR(co_await file.session.wait_until_valid(get_time() + kOperationTimeout));
     } else if (file.needs_recovery_check()) {
       DCFS_CO_RETURN_IF_ERROR(co_await file.check_recovery());
-    } else if (file.holds.contains(is_conflicting)) {
-      co_await file.holds.wait_for_existing(is_conflicting);
+    } else if (file.range_locks.contains(is_conflicting)) {
+      co_await file.range_locks.wait_for_existing(is_conflicting);
     } else if (!file.leases.covers(range)) {
       DCFS_CO_RETURN_IF_ERROR(co_await acquire_lease(file, range, purpose, start_time));
     } else if (purpose == LeasePurpose::kWriting && file.leases.needs_execution_check()) {
@@ -73,7 +73,7 @@ Task<Result<Range>> lease_for_read(OpenFile& file, Range range) {
 Task<> release_recalled_leases(OpenFile& file, proto::Recall recall) {
   const uint64_t incarnation = file.session.get_incarnation();
   // Leases that are no longer used would keep readers from caching.
-  if (file.leases.is_idle() && !file.holds.contains(is_write_hold) &&
+  if (file.leases.is_idle() && !file.range_locks.contains(is_write_lock) &&
       !file.pages.overlaps(file.inode, kWholeFile, LeaseKind::kWrite))
     recall.clear_keeps_leases();
   const bool releases_write_lease = recall.has_write_range() && !recall.keeps_leases();
@@ -85,10 +85,12 @@ Task<> release_recalled_leases(OpenFile& file, proto::Recall recall) {
     if (releases_write_lease) file.leases.end_release(recall);
   });
   const Range range = Range::from_proto(recall.write_range());
-  // Every release takes the read lease, on which a read hold may rest.
-  co_await file.holds.wait_for_existing([range, keeps_leases = recall.keeps_leases()](const HeldRange& hold) {
-    return hold.needs_read_lease || (hold.range.overlaps(range) && !(keeps_leases && hold.is_call_unfinished));
-  });
+  // Every release takes the read lease, on which a read range lock may rest.
+  co_await file.range_locks.wait_for_existing(
+      [range, keeps_leases = recall.keeps_leases()](const LockedRange& range_lock) {
+        return range_lock.needs_read_lease ||
+               (range_lock.range.overlaps(range) && !(keeps_leases && range_lock.is_call_unfinished));
+      });
   if (!recall.keeps_leases() && file.pages.overlaps(file.inode, kWholeFile)) {
     co_await sleep_until(file.last_page_read_time + kMinPageTenure);
     file.pages.start_invalidation(file.inode, kWholeFile, LeaseKind::kRead);
@@ -119,7 +121,7 @@ Task<> release_unused_leases(OpenFile& file) {
     co_await file.pages.wait_for_invalidations(file.inode);
   }
   if (file.handles.has_open_handle_with(&OpenFlags::is_writable)) co_return;
-  if (file.holds.contains(is_any_hold) || file.leases.is_acquiring() || has_leased_pages()) co_return;
+  if (file.range_locks.contains(is_any_range_lock) || file.leases.is_acquiring() || has_leased_pages()) co_return;
   const auto order = file.leases.release_all();
   if (!order || (file.pipeline.is_empty() && file.context.metadata.try_queue_release(file.inode, *order))) co_return;
   file.pipeline.seal_and_release(*order);
@@ -140,7 +142,7 @@ Task<> drain_writes(OpenFile& file) {
 
 void discard_revoked_leases(OpenFile& file) {
   const Status cause(ErrorCode::kIoError, "the shard revoked the write leases");
-  if (file.holds.revoke_all()) file.record_loss(cause);
+  if (file.range_locks.revoke_all()) file.record_loss(cause);
   file.leases.release_all();
   file.pages.discard_writable_pages(file.inode);
   file.pipeline.abort(cause);

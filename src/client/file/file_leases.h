@@ -7,9 +7,9 @@ namespace dcfs::client {
 
 // Takes over the whole-file lease that came with the creation of the file.
 void adopt_lease(OpenFile& file, const proto::LeaseOrder& order, const proto::Attributes& attributes);
-// Returns at a moment at which `range` has a valid write lease and no hold. The caller has the file's mutex.
+// Returns at a moment at which `range` has a valid write lease and no range lock. The caller has the file's mutex.
 Task<Status> wait_until_writable(OpenFile& file, Range range, LeasePurpose purpose = LeasePurpose::kWriting);
-// The same for all that a read of `range` depends on. Returns the leased range.
+// Like wait_until_writable(), for all that a read of `range` depends on. Returns the leased range.
 Task<Result<Range>> lease_for_read(OpenFile& file, Range range);
 
 Task<> release_recalled_leases(OpenFile& file, proto::Recall recall);

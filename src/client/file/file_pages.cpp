@@ -8,32 +8,33 @@ namespace dcfs::client {
 namespace {
 
 // The kernel does not report the first store to a page, so a page that it could dirty needs the write lease.
-Task<Result<LeaseKind>> lease_and_hold_pages(OpenFile& file, RangeHold& hold, Range range, bool needs_write_lease) {
+Task<Result<LeaseKind>> lease_and_lock_pages(OpenFile& file, RangeLock& range_lock, Range range,
+                                             bool needs_write_lease) {
   const Semaphore::Permit lock = co_await file.lock_shared();
   if (!needs_write_lease && !file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages)) {
     DCFS_CO_RETURN_IF_ERROR(co_await file.context.metadata.get_extents(file.inode, range, /*needs_read_lease=*/true));
-    const RangeHolds::Predicate is_conflicting = make_overlap_predicate(range);
-    while (file.holds.contains(is_conflicting)) co_await file.holds.wait_for_existing(is_conflicting);
+    const RangeLocks::Predicate is_conflicting = make_overlap_predicate(range);
+    while (file.range_locks.contains(is_conflicting)) co_await file.range_locks.wait_for_existing(is_conflicting);
     if (const auto extents = file.context.metadata.find_cached_extents(file.inode, range);
         extents && !file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages)) {
       file.size_watch.observe_size({extents->truncation_count, extents->file_size});
-      file.holds.add(hold, {.range = range, .needs_read_lease = true});
+      file.range_locks.add(range_lock, {.range = range, .needs_read_lease = true});
       co_return LeaseKind::kRead;
     }
   }
   DCFS_CO_ASSIGN_OR_RETURN(const Range leased, co_await lease_for_read(file, range));
-  file.holds.add(hold, {.range = leased});
+  file.range_locks.add(range_lock, {.range = leased});
   co_return LeaseKind::kWrite;
 }
 
 // The kernel pads a short reply with zeros up to its cached size, and zeroes the bytes of a reply beyond that size. So
 // the size must match the `length` bytes that were read of `range`. Returns false if the read needs another attempt.
-Task<Result<bool>> adjust_kernel_size(OpenFile& file, const CachedPages::Read& read, RangeHold& hold, Range range,
+Task<Result<bool>> adjust_kernel_size(OpenFile& file, const CachedPages::Read& read, RangeLock& range_lock, Range range,
                                       uint64_t length, LeaseKind lease) {
   KernelCache& kernel = *file.pages.get_kernel();
   bool needs_exact_size = length < range.get_length();
   if (needs_exact_size) {
-    if (kernel.may_have_larger_size(file.inode)) hold.release();
+    if (kernel.may_have_larger_size(file.inode)) range_lock.release();
     DCFS_CO_ASSIGN_OR_RETURN(needs_exact_size, co_await kernel.lower_size(file.inode, range, range.begin + length));
   }
   if (read.is_outdated()) co_return false;
@@ -57,17 +58,17 @@ Task<Result<WriteReservation>> reserve_for_write_back(OpenFile& file, uint64_t l
 
 }  // namespace
 
-// The hold only ensures progress. If it times out, a conflicting operation outdates the attempt.
+// The range lock only ensures progress. If it times out, a conflicting operation outdates the attempt.
 Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
-                                            std::function<Task<Result<BufferChain>>(RangeHold*)> read_contents,
+                                            std::function<Task<Result<BufferChain>>(RangeLock*)> read_contents,
                                             MutationGuard guard) {
   CachedPages::Read read(file.pages, file.inode, range);
   for (bool needs_write_lease = false;;) {
-    RangeHold hold;
+    RangeLock range_lock;
     DCFS_CO_ASSIGN_OR_RETURN(const LeaseKind lease,
-                             co_await lease_and_hold_pages(file, hold, range, needs_write_lease));
+                             co_await lease_and_lock_pages(file, range_lock, range, needs_write_lease));
     if (lease == LeaseKind::kWrite && file.pages.is_blocked(file.inode)) {
-      hold.release();
+      range_lock.release();
       co_await file.pages.wait_until_unblocked(file.inode);
       continue;
     }
@@ -77,17 +78,18 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
                                                               : Result<TimePoint>(TimePoint::max()));
     if (get_time() >= expiry_time) {
       // The next renewal of another session tells whether the caller still has its locks.
-      hold.release();
+      range_lock.release();
       co_await sleep_for(timeouts::kRetryDelay);
       continue;
     }
     read.begin_attempt(lease);
-    DCFS_CO_ASSIGN_OR_RETURN(BufferChain data, co_await read_contents(lease == LeaseKind::kRead ? &hold : nullptr));
+    DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,
+                             co_await read_contents(lease == LeaseKind::kRead ? &range_lock : nullptr));
     // A writer can outdate each attempt that needs further extents. Under the write lease, they wait for no other
     // client.
-    needs_write_lease |= !hold.is_active();
+    needs_write_lease |= !range_lock.is_active();
     DCFS_CO_ASSIGN_OR_RETURN(const bool is_size_ready,
-                             co_await adjust_kernel_size(file, read, hold, range, get_total_size(data), lease));
+                             co_await adjust_kernel_size(file, read, range_lock, range, get_total_size(data), lease));
     if (!is_size_ready || !read.try_finish()) continue;
     file.last_page_read_time = get_time();
     co_return data;

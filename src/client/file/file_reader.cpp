@@ -49,15 +49,15 @@ void append_chain(BufferChain& chain, BufferChain suffix) {
   chain.insert(chain.end(), std::make_move_iterator(suffix.begin()), std::make_move_iterator(suffix.end()));
 }
 
-void hold_for_read(OpenFile& file, RangeHold& hold, Range range) {
-  file.holds.add(hold, {.range = range, .needs_read_lease = true, .lease_term = file.session.get_term()});
+void lock_for_read(OpenFile& file, RangeLock& range_lock, Range range) {
+  file.range_locks.add(range_lock, {.range = range, .needs_read_lease = true, .lease_term = file.session.get_term()});
 }
 
-// For a file that grants no read lease, or whose block a write holds: takes the write lease instead.
-Task<Status> lease_and_hold_last_block(OpenFile& file, RangeHold& hold, Range range) {
+// For a file that grants no read lease, or whose block a write has locked: takes the write lease instead.
+Task<Status> lease_and_lock_last_block(OpenFile& file, RangeLock& range_lock, Range range) {
   const Semaphore::Permit lock = co_await file.lock_exclusively();
   DCFS_CO_ASSIGN_OR_RETURN(const Range leased, co_await lease_for_read(file, range));
-  hold_for_read(file, hold, {range.end - kBlockSize, leased.end});
+  lock_for_read(file, range_lock, {range.end - kBlockSize, leased.end});
   co_return Status();
 }
 
@@ -77,7 +77,7 @@ FileReader::FileReader(StripeReader& stripe_reader, MetadataClient& metadata, Me
       call_prefetcher_(stripe_reader) {}
 
 Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint64_t length, FileReadOptions options,
-                                           RangeHold* read_lease_hold) {
+                                           RangeLock* read_lease_lock) {
   DCFS_CO_RETURN_IF_ERROR(handle.read_error);
   if (offset >= kMaxFileSize || length == 0) co_return BufferChain();
   const Range range{offset, offset + std::min(length, kMaxFileSize - offset)};
@@ -85,35 +85,35 @@ Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint
   const auto direct_call = handle.flags.is_direct ? call_prefetcher_.record_request(range, options) : nullptr;
 
   // A held write may be a whole call that has returned.
-  if (file.holds.get_written_end() > range.begin) {
+  if (file.range_locks.get_written_end() > range.begin) {
     const bool may_extend_range = file.pipeline.get_buffered_end() < range.end;
-    co_await file.holds.wait_for_existing([range, may_extend_range](const HeldRange& hold) {
-      return hold.written_end > range.begin && (hold.range.begin < range.end || may_extend_range);
+    co_await file.range_locks.wait_for_existing([range, may_extend_range](const LockedRange& range_lock) {
+      return range_lock.written_end > range.begin && (range_lock.range.begin < range.end || may_extend_range);
     });
   }
-  RangeHold* hold = options.last_block_hold;
-  if (hold != nullptr) co_await file.lock_exclusively();  // The writes that are queued go first.
+  RangeLock* range_lock = options.last_block_lock;
+  if (range_lock != nullptr) co_await file.lock_exclusively();  // The writes that are queued go first.
 
   BufferChain data;
   for (Range rest = range; !rest.is_empty();) {
-    if (read_lease_hold != nullptr && !metadata_.find_cached_extents(file.inode, rest)) read_lease_hold->release();
-    DCFS_CO_ASSIGN_OR_RETURN(Part part, co_await read_part(handle, rest, hold, direct_call.get()));
+    if (read_lease_lock != nullptr && !metadata_.find_cached_extents(file.inode, rest)) read_lease_lock->release();
+    DCFS_CO_ASSIGN_OR_RETURN(Part part, co_await read_part(handle, rest, range_lock, direct_call.get()));
     rest.begin += get_total_size(part.data);
     append_chain(data, std::move(part.data));
     if (part.reaches_end_of_file) break;
   }
-  if (hold != nullptr) hold->cancel_timeout();
+  if (range_lock != nullptr) range_lock->cancel_timeout();
   co_return data;
 }
 
 Task<Result<std::optional<uint64_t>>> FileReader::seek(Handle& handle, uint64_t offset, bool is_hole) {
   DCFS_CO_RETURN_IF_ERROR(handle.read_error);
   OpenFile& file = *handle.file;
-  co_await file.holds.wait_for_existing(is_write_hold);
+  co_await file.range_locks.wait_for_existing(is_write_lock);
   // The window doubles, so that a walk over all holes of a file takes linear time.
   for (uint64_t position = offset; position < kMaxFileSize;) {
     const Range window{position, std::min(align_up(2 * position - offset + kMiB, kBlockSize), kMaxFileSize)};
-    DCFS_CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await take_snapshot(file, window, /*hold=*/nullptr));
+    DCFS_CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await take_snapshot(file, window, /*range_lock=*/nullptr));
     DCFS_CO_RETURN_IF_ERROR(handle.read_error);
     if (snapshot.range.is_empty()) break;
     RangeSet data = file.get_possibly_dirty_pages();
@@ -126,7 +126,7 @@ Task<Result<std::optional<uint64_t>>> FileReader::seek(Handle& handle, uint64_t 
   co_return std::optional<uint64_t>();
 }
 
-Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range, RangeHold* hold,
+Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range, RangeLock* range_lock,
                                                      CallPrefetcher::Call* direct_call) {
   const InodeId inode = handle.file->inode;
   const TimePoint start_time = get_time();
@@ -135,7 +135,7 @@ Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range
   uint32_t failure_count = 0;
   TimePoint first_fetch_time;  // Of failed_stripe.
   while (true) {
-    DCFS_CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await take_snapshot(*handle.file, range, hold));
+    DCFS_CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await take_snapshot(*handle.file, range, range_lock));
     DCFS_CO_RETURN_IF_ERROR(handle.read_error);
     // A stripe that cannot be read is no error if it has been overwritten, and perhaps deleted, since the last
     // snapshot.
@@ -157,26 +157,26 @@ Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range
     }
     if (!is_retry) first_fetch_time = get_time();
     if (is_retry && is_missing) co_await sleep_for(timeouts::kRetryDelay);
-    const bool has_hold = hold != nullptr && hold->is_active();
+    const bool has_range_lock = range_lock != nullptr && range_lock->is_active();
     auto data =
         co_await fetch(handle, snapshot, direct_call, is_retry ? first_fetch_time : TimePoint::max(), failed_stripe);
-    // The thread's next request would get the rest of the cut block from a later snapshot.
-    if (data.is_ok() && has_hold && !hold->is_valid()) {
-      hold->release();
+    // The thread's next request would get the rest of the split block from a later snapshot.
+    if (data.is_ok() && has_range_lock && !range_lock->is_valid()) {
+      range_lock->release();
       failure = {};
       continue;
     }
     if (data.is_ok()) co_return Part{*std::move(data), snapshot.reaches_end_of_file};
     failure = data.get_status();
     ++failure_count;
-    if (hold != nullptr) hold->release();
+    if (range_lock != nullptr) range_lock->release();
     metadata_cache_.evict(inode);
     // If the shard went silent together with the drives, both waits share one timeout.
     DCFS_CO_RETURN_IF_ERROR(co_await handle.file->session.wait_until_open(first_fetch_time));
   }
 }
 
-Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Range range, RangeHold* hold) {
+Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Range range, RangeLock* range_lock) {
   while (true) {
     const uint64_t cache_generation = file.session.get_cache_generation();
     DCFS_CO_ASSIGN_OR_RETURN(const ExtentSnapshot committed, co_await metadata_.get_extents(file.inode, range));
@@ -184,11 +184,11 @@ Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Ran
       DCFS_CO_RETURN_IF_ERROR(co_await file.wait_until_overlay_allowed());
       continue;
     }
-    const RangeHolds::Predicate is_half_written = [range](const HeldRange& held) {
-      return held.has_partial_block && held.range.overlaps(range);
+    const RangeLocks::Predicate is_half_written = [range](const LockedRange& locked) {
+      return locked.has_partial_block && locked.range.overlaps(range);
     };
-    if (file.holds.contains(is_half_written)) {
-      co_await file.holds.wait_for_existing(is_half_written);
+    if (file.range_locks.contains(is_half_written)) {
+      co_await file.range_locks.wait_for_existing(is_half_written);
       continue;
     }
     const WritePipeline& pipeline = file.pipeline;
@@ -197,19 +197,19 @@ Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Ran
                       .reaches_end_of_file = size <= committed.range.end,
                       .sources = {}};
     const bool includes_last_block = committed.range.end == range.end && size > range.end - kBlockSize;
-    // A hold from an earlier iteration may have timed out during the wait for the extents.
-    if (hold != nullptr && includes_last_block && !hold->is_active()) {
+    // A range lock from an earlier iteration may have timed out during the wait for the extents.
+    if (range_lock != nullptr && includes_last_block && !range_lock->is_active()) {
       // A failover has voided the read lease. Asking again is quick, while a write lease waits for every session.
       if (!committed.is_leased && cache_generation != file.session.get_cache_generation()) continue;
       const Range last_block{range.end - kBlockSize, size < range.end ? kWholeFile.end : range.end};
-      const auto is_conflicting = [&](const HeldRange& held) {
-        return held.is_write && held.range.overlaps(last_block);
+      const auto is_conflicting = [&](const LockedRange& locked) {
+        return locked.is_write && locked.range.overlaps(last_block);
       };
-      if (!committed.is_leased || file.holds.contains(is_conflicting)) {
-        DCFS_CO_RETURN_IF_ERROR(co_await lease_and_hold_last_block(file, *hold, range));
+      if (!committed.is_leased || file.range_locks.contains(is_conflicting)) {
+        DCFS_CO_RETURN_IF_ERROR(co_await lease_and_lock_last_block(file, *range_lock, range));
         continue;
       }
-      hold_for_read(file, *hold, last_block);
+      lock_for_read(file, *range_lock, last_block);
     }
 
     committed.extents.visit(snapshot.range, [&](Range part, StripeLocation location) {
@@ -299,7 +299,7 @@ void FileReader::prefetch_call(InodeId inode, CallPrefetcher::Call& call) {
 }
 
 void FileReader::read_ahead(Handle& handle, Range range, bool had_to_wait) {
-  const Range ahead = handle.read_ahead.record_read(range, had_to_wait, cache_.get_prefetch_room());
+  const Range ahead = handle.read_ahead.record_read(range, had_to_wait, cache_.get_free_prefetch_bytes());
   if (ahead.is_empty()) return;
   // Only leased extents are used: asking for more would recall the leases of writers that the reader may never meet.
   auto committed = metadata_.find_cached_extents(handle.file->inode, ahead);

@@ -13,9 +13,9 @@ class FileReader {
   FileReader(StripeReader& stripe_reader, MetadataClient& metadata, MetadataCache& metadata_cache,
              uint64_t cache_capacity);
 
-  // Releases `read_lease_hold` before it asks the shard, whose answer can wait for a recall of that lease.
+  // Releases `read_lease_lock` before it asks the shard, whose answer can wait for a recall of that lease.
   Task<Result<BufferChain>> read(Handle& handle, uint64_t offset, uint64_t length, FileReadOptions options,
-                                 RangeHold* read_lease_hold = nullptr);
+                                 RangeLock* read_lease_lock = nullptr);
   // FileSystem::seek().
   Task<Result<std::optional<uint64_t>>> seek(Handle& handle, uint64_t offset, bool is_hole);
 
@@ -39,9 +39,9 @@ class FileReader {
     bool reaches_end_of_file = false;
   };
 
-  // `hold` is FileReadOptions::last_block_hold. `direct_call` is null unless the handle has O_DIRECT.
-  Task<Result<Part>> read_part(Handle& handle, Range range, RangeHold* hold, CallPrefetcher::Call* direct_call);
-  Task<Result<Snapshot>> take_snapshot(OpenFile& file, Range range, RangeHold* hold);
+  // `range_lock` is FileReadOptions::last_block_lock. `direct_call` is null unless the handle has O_DIRECT.
+  Task<Result<Part>> read_part(Handle& handle, Range range, RangeLock* range_lock, CallPrefetcher::Call* direct_call);
+  Task<Result<Snapshot>> take_snapshot(OpenFile& file, Range range, RangeLock* range_lock);
   // See ReadOptions for `first_attempt_time`. On failure, sets `failed_stripe`.
   Task<Result<BufferChain>> fetch(Handle& handle, const Snapshot& snapshot, CallPrefetcher::Call* direct_call,
                                   TimePoint first_attempt_time, StripeId& failed_stripe);

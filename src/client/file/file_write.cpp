@@ -20,7 +20,8 @@ Status check_file_size(uint64_t offset, uint64_t length) {
 
 // The size, if no other client has extended the file since the last grant.
 uint64_t get_local_size(const OpenFile& file) {
-  return std::max({file.pipeline.get_committed_size(), file.pipeline.get_buffered_end(), file.holds.get_written_end()});
+  return std::max(
+      {file.pipeline.get_committed_size(), file.pipeline.get_buffered_end(), file.range_locks.get_written_end()});
 }
 
 Status make_moved_end_error(const OpenFile& file, uint64_t offset) {
@@ -43,8 +44,8 @@ Task<Status> clear_privileges(OpenFile& file, bool must_clear_set_id, MutationGu
 
 }  // namespace
 
-FileWrite::FileWrite(std::shared_ptr<Handle> handle, RangeHold& hold, MutationGuard guard)
-    : handle_(std::move(handle)), file_(*handle_->file), hold_(hold), guard_(std::move(guard)) {}
+FileWrite::FileWrite(std::shared_ptr<Handle> handle, RangeLock& range_lock, MutationGuard guard)
+    : handle_(std::move(handle)), file_(*handle_->file), range_lock_(range_lock), guard_(std::move(guard)) {}
 
 bool FileWrite::is_append() const { return handle_->flags.is_append; }
 
@@ -73,7 +74,7 @@ Task<Result<uint64_t>> FileWrite::run(uint64_t offset, Buffer data, FileWriteOpt
     DCFS_CO_RETURN_IF_ERROR(co_await reserve(length));
     DCFS_CO_ASSIGN_OR_RETURN(stored, co_await file_.pipeline.store_ahead(data, std::move(reservation_)));
   }
-  DCFS_CO_ASSIGN_OR_RETURN(offset, co_await acquire_range(offset, length, options, /*may_keep_hold=*/false));
+  DCFS_CO_ASSIGN_OR_RETURN(offset, co_await acquire_range(offset, length, options, /*may_keep_range_lock=*/false));
   // The payload must not stay in memory after its commit.
   if (stored) {
     file_.pipeline.insert_stored(offset, std::exchange(data, {}), *std::move(stored));
@@ -82,7 +83,7 @@ Task<Result<uint64_t>> FileWrite::run(uint64_t offset, Buffer data, FileWriteOpt
   } else {
     insert(offset, std::exchange(data, {}));
   }
-  hold_.release();
+  range_lock_.release();
   Status status = co_await announce_size(offset + length);
   if (status.is_ok()) status = co_await finish(options);
   // The data stays buffered, so a repetition would append it twice.
@@ -91,22 +92,22 @@ Task<Result<uint64_t>> FileWrite::run(uint64_t offset, Buffer data, FileWriteOpt
   co_return offset;
 }
 
-Task<Status> FileWrite::reserve(uint64_t length, std::optional<uint64_t> held_length) {
+Task<Status> FileWrite::reserve(uint64_t length, std::optional<uint64_t> locked_length) {
   DCFS_CO_RETURN_IF_ERROR(check_writable());
-  // A hold delays recalls, so waiting for compaction to free space would cost the lease and the buffered writes.
+  // A range lock delays recalls, so waiting for compaction to free space would cost the lease and the buffered writes.
   const TimePoint space_deadline =
-      hold_.is_active() ? get_time() + timeouts::kRecallProgressTimeout / 2 : TimePoint::max();
+      range_lock_.is_active() ? get_time() + timeouts::kRecallProgressTimeout / 2 : TimePoint::max();
   WriteScheduler& scheduler = file_.context.scheduler;
   WriteReservation added;
-  if (held_length) {
-    DCFS_CO_RETURN_IF_ERROR(scheduler.admit_at_once(file_.session, *held_length, added));
-  } else if (hold_.is_active() && is_append()) {
-    DCFS_CO_RETURN_IF_ERROR(co_await scheduler.admit_holder(file_.session, length, added));
+  if (locked_length) {
+    DCFS_CO_RETURN_IF_ERROR(scheduler.admit_at_once(file_.session, *locked_length, added));
+  } else if (range_lock_.is_active() && is_append()) {
+    DCFS_CO_RETURN_IF_ERROR(co_await scheduler.admit_lock_owner(file_.session, length, added));
   } else {
     DCFS_CO_RETURN_IF_ERROR(co_await scheduler.admit(file_.session, length, added));
   }
   DCFS_CO_RETURN_IF_ERROR(co_await scheduler.reserve_space(length, space_deadline, added));
-  added.get_memory().transfer(reservation_.get_memory(), held_length.value_or(length));
+  added.get_memory().transfer(reservation_.get_memory(), locked_length.value_or(length));
   added.transfer_space(reservation_, length);
   DCFS_CO_RETURN_IF_ERROR(co_await file_.session.wait_until_valid(get_time() + kOperationTimeout));
   co_return check_writable();
@@ -122,15 +123,15 @@ Status FileWrite::admit_at_once(uint64_t length) {
 }
 
 Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options,
-                                                bool may_keep_hold) {
-  DCFS_CO_RETURN_IF_ERROR(check_file_size(is_append() && !hold_.is_active() ? 0 : offset, length));
-  if (hold_.is_active()) {
-    if (options.must_start_at_end && get_local_size(file_) != hold_.written_end)
-      DCFS_CO_RETURN_IF_ERROR(co_await check_fills_hole({hold_.written_end, offset + length}, options));
+                                                bool may_keep_range_lock) {
+  DCFS_CO_RETURN_IF_ERROR(check_file_size(is_append() && !range_lock_.is_active() ? 0 : offset, length));
+  if (range_lock_.is_active()) {
+    if (options.must_start_at_end && get_local_size(file_) != range_lock_.written_end)
+      DCFS_CO_RETURN_IF_ERROR(co_await check_fills_hole({range_lock_.written_end, offset + length}, options));
     co_return offset;
   }
   const Semaphore::Permit lock = co_await (
-      is_append() || may_keep_hold || options.must_start_at_end ? file_.lock_exclusively() : file_.lock_shared());
+      is_append() || may_keep_range_lock || options.must_start_at_end ? file_.lock_exclusively() : file_.lock_shared());
   const Range range = is_append() ? kWholeFile : Range{offset, offset + length}.expand_to_blocks();
   // With this lease, no other client has a buffered write that reaches `offset`.
   const Range tail{range.begin - std::min<uint64_t>(range.begin, kBlockSize), kWholeFile.end};
@@ -141,17 +142,17 @@ Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length
     DCFS_CO_RETURN_IF_ERROR(check_writable());
     if (!leases_tail && needs_tail()) continue;  // The grant has shown a truncation.
     if (!options.must_start_at_end || get_local_size(file_) == offset) break;
-    file_.holds.add(hold_, {.range = range, .is_write = true});
+    file_.range_locks.add(range_lock_, {.range = range, .is_write = true});
     const Status status = co_await check_fills_hole({offset, offset + length}, options);
     // The guard can have expired during that check, and the kernel can have read pages.
     const Result<TimePoint> expiry_time = status.is_ok() ? guard_(get_time()) : status;
     if (expiry_time.is_ok() && get_time() < *expiry_time && !file_.pages.overlaps(file_.inode, range)) co_return offset;
-    hold_.release();
+    range_lock_.release();
     DCFS_CO_RETURN_IF_ERROR(expiry_time);
   }
   if (is_append()) offset = get_local_size(file_);
   DCFS_CO_RETURN_IF_ERROR(check_file_size(offset, length));
-  file_.holds.add(hold_, {.range = range, .is_write = true});
+  file_.range_locks.add(range_lock_, {.range = range, .is_write = true});
   co_return offset;
 }
 
@@ -162,12 +163,13 @@ Task<Status> FileWrite::check_fills_hole(Range range, FileWriteOptions options) 
   if (is_append() || !is_epoch_current() || get_local_size(file_) < range.end || file_.pipeline.overlaps(range))
     co_return make_moved_end_error(file_, range.begin);
   if (const uint64_t committed_size = file_.pipeline.get_committed_size(); committed_size > range.begin) {
-    // The extents of the last block depend on the whole tail, and the owner of a hold must not wait for another client.
+    // The extents of the last block depend on the whole tail, and the owner of a range lock must not wait for another
+    // client.
     const Range blocks = range.expand_to_blocks();
-    RangeHold tail_hold;
+    RangeLock tail_hold;
     if (const Range tail{blocks.begin, kWholeFile.end}; committed_size < blocks.end) {
       if (!file_.leases.covers(tail)) co_return make_moved_end_error(file_, range.begin);
-      file_.holds.add(tail_hold, {.range = tail});
+      file_.range_locks.add(tail_hold, {.range = tail});
     }
     for (Range rest = range; !rest.is_empty();) {
       DCFS_CO_ASSIGN_OR_RETURN(const auto snapshot, co_await file_.context.metadata.get_extents(file_.inode, rest));
@@ -176,7 +178,7 @@ Task<Status> FileWrite::check_fills_hole(Range range, FileWriteOptions options) 
     }
   }
   DCFS_CO_RETURN_IF_ERROR(check_writable());
-  co_return hold_.is_valid() && is_epoch_current() ? Status() : make_moved_end_error(file_, range.begin);
+  co_return range_lock_.is_valid() && is_epoch_current() ? Status() : make_moved_end_error(file_, range.begin);
 }
 
 Task<Status> FileWrite::authorize_range(Range range, FileWriteOptions options) {
@@ -204,29 +206,29 @@ Task<Status> FileWrite::prepare_range(Range range) {
     if (file_.leases.covers(tail)) size_watch.set_exact_size({size_watch.get_known_size().truncation_count, size});
     const Range written = is_append() ? tail : range;
     if (!file_.pages.overlaps(file_.inode, written)) co_return Status();
-    RangeHold hold;
-    file_.holds.add(hold, {.range = written});
+    RangeLock range_lock;
+    file_.range_locks.add(range_lock, {.range = written});
     co_await file_.pages.invalidate(file_.inode, written);
   }
 }
 
 void FileWrite::insert(uint64_t offset, const Buffer& data) {
   if (data.empty()) return;
-  DCFS_CHECK(hold_.is_active());
+  DCFS_CHECK(range_lock_.is_active());
   WriteReservation reservation;
   reservation_.transfer(reservation, data.size());
   file_.pipeline.insert(offset, data, std::move(reservation));
-  hold_.has_partial_block = (offset + data.size()) % kBlockSize != 0;
+  range_lock_.has_partial_block = (offset + data.size()) % kBlockSize != 0;
   unpaced_bytes_ += data.size();
   record_written_end(offset + data.size());
 }
 
-void FileWrite::keep_hold(uint64_t end, bool has_pending_data, bool is_call_unfinished) {
-  hold_.range.begin = align_down(end, kBlockSize);
-  hold_.written_end = end;
-  hold_.has_pending_data = has_pending_data;
+void FileWrite::keep_range_lock(uint64_t end, bool has_pending_data, bool is_call_unfinished) {
+  range_lock_.range.begin = align_down(end, kBlockSize);
+  range_lock_.written_end = end;
+  range_lock_.has_pending_data = has_pending_data;
   file_.update_restart_record();
-  hold_.is_call_unfinished = is_call_unfinished;
+  range_lock_.is_call_unfinished = is_call_unfinished;
   record_written_end(end);
 }
 
@@ -247,7 +249,7 @@ void FileWrite::start_announcement() { file_.size_watch.start_announcement(); }
 Task<Status> FileWrite::finish(FileWriteOptions options) {
   const uint64_t length = std::exchange(unpaced_bytes_, 0);
   if (is_synchronous(options)) co_return co_await file_.pipeline.flush(/*may_time_out=*/true);
-  if (!hold_.is_active() || hold_.is_call_unfinished) co_await file_.pipeline.pace_writer(length);
+  if (!range_lock_.is_active() || range_lock_.is_call_unfinished) co_await file_.pipeline.pace_writer(length);
   co_return handle_->write_error;
 }
 

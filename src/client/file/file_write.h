@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "client/file/range_holds.h"
+#include "client/file/range_locks.h"
 #include "client/types/file_types.h"
 #include "client/write/write_scheduler.h"
 
@@ -11,12 +11,12 @@ namespace dcfs::client {
 struct Handle;
 struct OpenFile;
 
-// The steps of a write through one handle: reserve(), acquire_range(), insert(), the release of the hold,
+// The steps of a write through one handle: reserve(), acquire_range(), insert(), the release of the range lock,
 // announce_size() and finish(). A caller that gets its data in parts can repeat them, and keep a range held in between.
 class FileWrite {
  public:
-  // `hold` must outlive the calls.
-  FileWrite(std::shared_ptr<Handle> handle, RangeHold& hold, MutationGuard guard);
+  // `range_lock` must outlive the calls.
+  FileWrite(std::shared_ptr<Handle> handle, RangeLock& range_lock, MutationGuard guard);
 
   bool is_append() const;
   // True if `options` or the handle's flags ask for it.
@@ -26,20 +26,21 @@ class FileWrite {
   Task<Result<uint64_t>> run(uint64_t offset, Buffer data, FileWriteOptions options);
 
   // Reserves memory and space for `length` more bytes, and returns while the session is valid.
-  // With `held_length`, it waits for no memory, whose owners may be waiting for the hold. Only that many bytes have
-  // memory then, and the others need admit() after the hold's release.
-  Task<Status> reserve(uint64_t length, std::optional<uint64_t> held_length = std::nullopt);
+  // With `locked_length`, it waits for no memory, whose owners may be waiting for the range lock. Only that many bytes
+  // have memory then, and the others need admit() after the range lock's release.
+  Task<Status> reserve(uint64_t length, std::optional<uint64_t> locked_length = std::nullopt);
   Task<Status> admit(uint64_t length);
   // Like admit(), beyond the limit, for bytes of a held block that reserve() has refused.
   Status admit_at_once(uint64_t length);
-  // Leases and holds `length` bytes at `offset`, or for an append the end of the file. Returns their offset. An active
-  // hold is reused, and must cover them. `may_keep_hold` makes it wait for the writes that are queued.
-  Task<Result<uint64_t>> acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options, bool may_keep_hold);
+  // Leases and locks `length` bytes at `offset`, or for an append the end of the file. Returns their offset. An active
+  // range lock is reused, and must cover them. `may_keep_range_lock` makes it wait for the writes that are queued.
+  Task<Result<uint64_t>> acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options,
+                                       bool may_keep_range_lock);
   // Buffers `data`, which is reserved and in the held range.
   void insert(uint64_t offset, const Buffer& data);
-  // Narrows the hold to begin at the block of `end`, and counts the bytes before `end` in the file's size. If
+  // Narrows the range lock to begin at the block of `end`, and counts the bytes before `end` in the file's size. If
   // `has_pending_data`, a revocation of the lease counts as a loss.
-  void keep_hold(uint64_t end, bool has_pending_data, bool is_call_unfinished);
+  void keep_range_lock(uint64_t end, bool has_pending_data, bool is_call_unfinished);
   // Waits until the kernels of the other mounts that have the file open know that it reaches `end`.
   Task<Status> announce_size(uint64_t end);
   // For a call that was aborted before that step.
@@ -61,7 +62,7 @@ class FileWrite {
 
   const std::shared_ptr<Handle> handle_;
   OpenFile& file_;
-  RangeHold& hold_;
+  RangeLock& range_lock_;
   const MutationGuard guard_;
   WriteReservation reservation_;
   uint64_t unpaced_bytes_ = 0;

@@ -26,12 +26,12 @@ OpenFile::OpenFile(WriteContext write_context, CachedPages& cached_pages, Unseen
             record_loss(cause);
           },
           [this] { update_restart_record(); }),
-      holds(session) {}
+      range_locks(session) {}
 
 OpenFile::~OpenFile() { context.sessions.get_restart_log().erase({RestartRecord::kFile, {inode}}); }
 
 void OpenFile::update_restart_record() const {
-  const bool has_uncommitted_writes = !pipeline.is_empty() || holds.contains(&HeldRange::has_pending_data);
+  const bool has_uncommitted_writes = !pipeline.is_empty() || range_locks.contains(&LockedRange::has_pending_data);
   const FileSize size = size_watch.get_known_size();
   const WritePipeline::OwnChange& change = pipeline.get_last_own_change();
   context.sessions.get_restart_log().put({RestartRecord::kFile, {inode}}, has_uncommitted_writes, last_failed_handle,
@@ -46,7 +46,7 @@ void OpenFile::fail_handles(const Status& cause) {
 
 bool OpenFile::may_overlay_writes() const {
   if (needs_recovery_check()) return false;
-  if (pipeline.is_empty() && !holds.contains(is_write_hold)) return true;
+  if (pipeline.is_empty() && !range_locks.contains(is_write_lock)) return true;
   return session.is_valid() && !pipeline.is_release_sent();
 }
 
@@ -57,7 +57,7 @@ Task<Status> OpenFile::wait_until_overlay_allowed() {
 }
 
 Task<Status> OpenFile::sync() {
-  co_await holds.wait_for_existing(is_write_hold);
+  co_await range_locks.wait_for_existing(is_write_lock);
   const bool was_empty = pipeline.is_empty();
   DCFS_CO_RETURN_IF_ERROR(co_await pipeline.flush(/*may_time_out=*/true));
   // Only the shard can tell that it still has what was committed in the background.

@@ -5,7 +5,7 @@
 
 #include "client/file/cached_pages.h"
 #include "client/file/handle_list.h"
-#include "client/file/range_holds.h"
+#include "client/file/range_locks.h"
 #include "client/file/size_watch.h"
 #include "client/read/read_ahead.h"
 #include "client/write/write_leases.h"
@@ -67,11 +67,11 @@ struct OpenFile {
   Semaphore mutex{kMaxParallelWriteCount};
   // Known while a write lease is held, because a chmod by another client recalls every write lease.
   bool may_have_set_id_bits = true;
-  bool may_have_capabilities = false;  // Likewise.
+  bool may_have_capabilities = false;  // Known while a write lease is held.
   SizeWatch size_watch;
   WriteLeases leases;
   WritePipeline pipeline;
-  RangeHolds holds;
+  RangeLocks range_locks;
 };
 
 struct Handle : HandleState {

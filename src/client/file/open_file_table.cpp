@@ -347,7 +347,7 @@ Task<Status> OpenFileTable::release_clean_leases() {
   std::vector<std::shared_ptr<OpenFile>> releasing_files;
   for (const auto& [inode, entry] : files_) {
     std::shared_ptr<OpenFile> file = entry.lock();
-    if (!file->session.is_valid() || !file->pipeline.is_empty() || file->holds.contains(is_any_hold) ||
+    if (!file->session.is_valid() || !file->pipeline.is_empty() || file->range_locks.contains(is_any_range_lock) ||
         file->leases.is_acquiring() || pages_.overlaps(inode, kWholeFile, LeaseKind::kWrite) ||
         !file->get_possibly_dirty_pages().is_empty()) {
       continue;
@@ -369,13 +369,14 @@ bool OpenFileTable::has_writers(ShardId shard) const {
   });
 }
 
-Task<> OpenFileTable::wait_for_read_holds(ShardId shard, uint64_t term) {
-  const auto is_old_read = [term](const HeldRange& hold) { return hold.lease_term < term; };
-  // The session is not renewed meanwhile. A read whose hold ends is repeated.
+Task<> OpenFileTable::wait_for_read_locks(ShardId shard, uint64_t term) {
+  const auto is_old_read = [term](const LockedRange& range_lock) { return range_lock.lease_term < term; };
+  // The session is not renewed meanwhile. A read whose range lock ends is repeated.
   const TimePoint deadline = get_time() + timeouts::kSessionRenewalInterval;
   for (const InodeId inode : list_inodes(shard)) {
     const std::shared_ptr<OpenFile> file = find_file(inode);
-    if (file && file->holds.contains(is_old_read)) co_await file->holds.end_by_deadline(is_old_read, deadline);
+    if (file && file->range_locks.contains(is_old_read))
+      co_await file->range_locks.end_by_deadline(is_old_read, deadline);
   }
 }
 

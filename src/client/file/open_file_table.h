@@ -41,7 +41,7 @@ class OpenFileTable {
   Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request, MutationGuard guard);
   // Adds the effect of buffered writes to attributes that have only just been read. Returns false if it cannot now.
   bool try_overlay_attributes(proto::Attributes& attributes) const;
-  // The same, but reads the attributes again when it has to wait.
+  // Like try_overlay_attributes(), but reads the attributes again when it has to wait.
   Task<Result<proto::Attributes>> overlay_attributes(Result<proto::Attributes> attributes);
 
   void answer_recall(const proto::Recall& recall);
@@ -57,8 +57,8 @@ class OpenFileTable {
   void describe_kernel_state(ShardId shard, proto::RenewSession::Request& renewal);
   // True if a file of `shard` has uncommitted writes or a writable handle.
   bool has_writers(ShardId shard) const;
-  // Waits briefly for the read holds on the shard's files that began before `term`, and ends those that remain.
-  Task<> wait_for_read_holds(ShardId shard, uint64_t term);
+  // Waits briefly for the read range locks on the shard's files that began before `term`, and ends those that remain.
+  Task<> wait_for_read_locks(ShardId shard, uint64_t term);
 
  private:
   friend class StateSerializer;

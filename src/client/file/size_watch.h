@@ -36,7 +36,7 @@ class SizeWatch {
   bool needs_announcement(FileSize size) const { return has_other_watcher() && size > delivered_size_; }
   // Waits until the other watchers know the size that this client knows.
   Task<Status> announce();
-  // The same in the background, if it is needed.
+  // Runs announce() in the background, if it is needed.
   void start_announcement();
 
  private:

@@ -40,7 +40,7 @@ class MetadataClient {
                                              uint32_t max_entry_count = kEntriesPerPage);
   // Like get_attributes(), and afterwards the session has a read lease or a size watch on the file.
   Task<Result<proto::Attributes>> watch_size(InodeId inode, Duration timeout);
-  // The same for a file that this client runs as a program.
+  // Like watch_size(), for a file that this client runs as a program.
   Task<Result<proto::Attributes>> watch_executable(InodeId inode);
   // Returns kExecutableBusy if another client does.
   Task<Status> check_not_executed(InodeId inode, Duration timeout = kOperationTimeout);

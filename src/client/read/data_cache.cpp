@@ -51,7 +51,7 @@ void DataCache::prefetch(InodeId inode, const StripeLocation& location, uint64_t
   visit_entries(location, length, {TrafficClass::kReadAhead, /*is_prefetch=*/true, inode}, [](Entry&, Range) {});
 }
 
-uint64_t DataCache::get_prefetch_room() {
+uint64_t DataCache::get_free_prefetch_bytes() {
   const Queue& prefetched = get_queue(State::kPrefetched);
   while (!prefetched.keys.empty()) {
     Entry& oldest = entries_.at(prefetched.keys.front());

@@ -33,7 +33,7 @@ class DataCache {
   // Starts to fetch what is missing, and protects it from eviction until it is read or abandoned.
   void prefetch(InodeId inode, const StripeLocation& location, uint64_t length);
   // The bytes that may still be prefetched.
-  uint64_t get_prefetch_room();
+  uint64_t get_free_prefetch_bytes();
 
  private:
   using Key = std::pair<StripeId, uint64_t>;  // With the end of the range.

@@ -21,7 +21,7 @@ constexpr uint64_t kMinStreamStartLength = 512 * kKiB;
 
 }  // namespace
 
-Range ReadAhead::record_read(Range range, bool had_to_wait, uint64_t room) {
+Range ReadAhead::record_read(Range range, bool had_to_wait, uint64_t capacity) {
   Stream& stream = select_stream(range);
   stream.consumed.end = std::max(stream.consumed.end, range.end);
   ++stream.request_count;
@@ -36,7 +36,7 @@ Range ReadAhead::record_read(Range range, bool had_to_wait, uint64_t room) {
   if (had_to_wait && window > stream.window_limit) {
     stream.window_limit = std::min(stream.window_limit + stream.window_limit / 2, kMaxWindow);
   }
-  window = std::min({window, stream.window_limit, room});
+  window = std::min({window, stream.window_limit, capacity});
 
   // Aligned steps of up to half the window make few, large fetches.
   const uint64_t step = std::clamp(std::bit_floor(window / 2), kBlockSize, kMaxFetchSize);

@@ -10,9 +10,9 @@ namespace dcfs::client {
 class ReadAhead {
  public:
   // Records a read, and returns the range to prefetch, which is often empty. `had_to_wait` tells that its data was not
-  // in the cache yet. A stream takes no more than `room`, the prefetch memory that is still free, so that many streams
-  // converge on equal shares.
-  Range record_read(Range range, bool had_to_wait, uint64_t room);
+  // in the cache yet. A stream takes no more than `capacity`, the prefetch memory that is still free, so that many
+  // streams converge on equal shares.
+  Range record_read(Range range, bool had_to_wait, uint64_t capacity);
   // True if a read of `range` starts a large stream or continues one that prefetches. Call it before record_read().
   bool is_streaming(Range range) const;
   // Tells that the last returned range was prefetched up to `end`.

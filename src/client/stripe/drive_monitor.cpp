@@ -123,7 +123,7 @@ Task<Semaphore::Permit> DriveMonitor::admit_read(DriveId drive, TrafficClass tra
   return queue.acquire(std::max(bytes, kMinReadCost));
 }
 
-bool DriveMonitor::has_room_for_write(DriveId drive, uint64_t bytes) const {
+bool DriveMonitor::has_write_capacity(DriveId drive, uint64_t bytes) const {
   const DriveState* state = find_drive(drive);
   return state == nullptr || state->write_bytes + bytes <= kMaxWriteBytes;
 }

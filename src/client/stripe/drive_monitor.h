@@ -43,7 +43,7 @@ class DriveMonitor {
     uint32_t length = 0;
     Duration latency{};
     Duration queue_delay{};  // As the server reports it.
-    uint64_t bandwidth = 0;  // Likewise. 0 if unknown.
+    uint64_t bandwidth = 0;  // As the server reports it, or 0 if unknown.
   };
 
   // `transfer_threads`, if set, carry the read-ahead and the large writes.
@@ -107,11 +107,11 @@ class DriveMonitor {
   void record_refusal(DriveId drive);
   bool is_refusing(DriveId drive) const;
 
-  // Waits until the drive's queue of this client's reads of `traffic_class` has room for `bytes`.
+  // Waits until the drive's queue of this client's reads of `traffic_class` has space for `bytes`.
   Task<Semaphore::Permit> admit_read(DriveId drive, TrafficClass traffic_class, uint64_t bytes);
-  bool has_room_for_write(DriveId drive, uint64_t bytes) const;
+  bool has_write_capacity(DriveId drive, uint64_t bytes) const;
   // Returns when a WriteReservation ends, or at `deadline`.
-  Task<bool> wait_for_write_room(TimePoint deadline) { return write_finished_.wait_until(deadline); }
+  Task<bool> wait_for_write_capacity(TimePoint deadline) { return write_finished_.wait_until(deadline); }
 
   const ClusterMap& get_map() const { return cluster_.get_map(); }
 

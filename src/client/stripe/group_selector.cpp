@@ -41,8 +41,8 @@ Task<Result<GroupSelector::Placement>> GroupSelector::place_stripe(Request reque
     }
     if (!candidate && omitted_id) co_return load_status;
     if (!candidate) co_return explain_unwritable_cluster();
-    if (candidate->has_room || !is_queued) co_return reserve_group(*candidate, request.offered_bytes);
-    co_await monitor_.wait_for_write_room(get_time() + DriveMonitor::kCheckInterval);
+    if (candidate->has_capacity || !is_queued) co_return reserve_group(*candidate, request.offered_bytes);
+    co_await monitor_.wait_for_write_capacity(get_time() + DriveMonitor::kCheckInterval);
   }
 }
 
@@ -71,7 +71,7 @@ GroupSelector::SearchResult GroupSelector::search_groups(const Request& request)
 
   const auto get_order = [](const Candidate& candidate) {
     const int64_t partial_slot_count = candidate.rank >= Rank::kPartial ? candidate.slots.count : 0;
-    return std::tuple(candidate.rank, candidate.delay, !candidate.has_room, -partial_slot_count);
+    return std::tuple(candidate.rank, candidate.delay, !candidate.has_capacity, -partial_slot_count);
   };
   std::optional<Candidate> best;
   size_t full_count = 0;
@@ -87,7 +87,7 @@ GroupSelector::SearchResult GroupSelector::search_groups(const Request& request)
     const Candidate candidate = rate_group(group, request, widest_data_count);
     if (!best || get_order(candidate) < get_order(*best)) best = candidate;
     const bool is_ideal = candidate.rank == Rank::kWidest && candidate.delay == 0s;
-    if ((is_ideal && (candidate.has_room || ++full_count == kMaxFullGroupCount)) ||
+    if ((is_ideal && (candidate.has_capacity || ++full_count == kMaxFullGroupCount)) ||
         examined_count == max_examined_count) {
       last_id = group.id();
       break;
@@ -126,9 +126,9 @@ GroupSelector::Candidate GroupSelector::rate_group(const proto::GroupRecord& gro
   }
   const uint64_t piece_bytes =
       std::min(request.offered_bytes / (candidate.slots.count - group.parity_count()), map_.get_settings().piece_size);
-  for (uint32_t step = 0; step < candidate.slots.count && candidate.has_room; ++step) {
-    candidate.has_room =
-        monitor_.has_room_for_write(group.drive_ids((candidate.slots.first + step) % width), piece_bytes);
+  for (uint32_t step = 0; step < candidate.slots.count && candidate.has_capacity; ++step) {
+    candidate.has_capacity =
+        monitor_.has_write_capacity(group.drive_ids((candidate.slots.first + step) % width), piece_bytes);
   }
   return candidate;
 }

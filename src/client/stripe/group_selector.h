@@ -37,7 +37,7 @@ class GroupSelector {
   GroupSelector(ClusterClient& cluster, DriveMonitor& monitor)
       : cluster_(cluster), map_(cluster.get_map()), monitor_(monitor), groups_(map_) {}
 
-  // Waits, in order of arrival, for room in the drives' queues. Returns kNoSpace or kUnavailable if no group is
+  // Waits, in order of arrival, for space in the drives' queues. Returns kNoSpace or kUnavailable if no group is
   // writable.
   Task<Result<Placement>> place_stripe(Request request);
   // Returns the delay of the slowest member in the best placement: 0 if no member is to be avoided, and Duration::max()
@@ -55,7 +55,7 @@ class GroupSelector {
   struct Candidate {
     GroupId group = 0;
     Rank rank = Rank::kWidest;
-    bool has_room = false;
+    bool has_capacity = false;
     SlotRange slots;
     Duration delay{};  // Of the slowest member in `slots`.
   };

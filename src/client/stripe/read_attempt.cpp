@@ -97,7 +97,7 @@ Status ReadAttempt::check_failures() const {
   }
   const bool is_overdue = monitor_.is_overdue(progress_time_, parameters_.no_progress_timeout);
   const bool has_blocks = get_piece_mask(assembler_.get_received_blocks()) != 0;
-  // A silent server must not delay the news that the stripe was deleted.
+  // A silent server must not delay the error that the stripe was deleted.
   const auto lacks_piece = [](const Piece& piece) { return piece.failure.get_code() == ErrorCode::kNotFound; };
   const bool may_be_deleted = std::ranges::any_of(pieces_, lacks_piece);
   const auto is_lost = [&](const Piece& piece) {

@@ -46,7 +46,7 @@ class ReadAttempt {
 
     uint32_t piece_index = 0;
     BlockSet blocks;
-    std::optional<TimePoint> send_time;  // Unset while it waits for room in the drive's queue.
+    std::optional<TimePoint> send_time;  // Unset while it waits for space in the drive's queue.
     bool is_pending = true;
   };
   struct Piece {

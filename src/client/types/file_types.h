@@ -12,7 +12,7 @@
 namespace dcfs {
 
 namespace client {
-class RangeHold;
+class RangeLock;
 }
 
 using FileHandle = uint64_t;
@@ -58,9 +58,9 @@ struct OpenFlags {
 struct FileReadOptions {
   uint64_t thread_id = 0;
   bool has_max_length = false;  // The caller makes no longer reads, so the thread probably continues this one.
-  // Receives a hold on the last block, if the file reaches it, from the moment of its contents. If the file ends there,
-  // the hold also keeps it from growing. The read must end on a block boundary.
-  client::RangeHold* last_block_hold = nullptr;
+  // Receives a range lock on the last block, if the file reaches it, from the moment of its contents. If the file ends
+  // there, the range lock also keeps it from growing. The read must end on a block boundary.
+  client::RangeLock* last_block_lock = nullptr;
 };
 
 // Identifies a period in which a file is not truncated, and each extension waits for this client's size watch.

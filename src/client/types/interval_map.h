@@ -7,7 +7,7 @@
 
 namespace dcfs::client {
 
-// Maps disjoint byte ranges to values that can be cut: `Value::slice(offset, length)` returns the value of a part.
+// Maps disjoint byte ranges to values that can be split: `Value::slice(offset, length)` returns the value of a part.
 template <typename Value>
 class IntervalMap {
  public:

@@ -20,11 +20,11 @@ void RangeSet::remove(Range range) {
   if (range.is_empty()) return;
   auto run = ends_.lower_bound(find_run(range.begin).begin);
   while (run != ends_.end() && run->first < range.end) {
-    const Range cut{run->first, run->second};
-    byte_count_ -= cut.intersect(range).get_length();
+    const Range split{run->first, run->second};
+    byte_count_ -= split.intersect(range).get_length();
     run = ends_.erase(run);
-    if (cut.begin < range.begin) ends_.emplace_hint(run, cut.begin, range.begin);
-    if (cut.end > range.end) ends_.emplace_hint(run, range.end, cut.end);
+    if (split.begin < range.begin) ends_.emplace_hint(run, split.begin, range.begin);
+    if (split.end > range.end) ends_.emplace_hint(run, range.end, split.end);
   }
 }
 

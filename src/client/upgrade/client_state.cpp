@@ -34,8 +34,9 @@ class StateSerializer : public StateArchive<StateSerializer> {
   Status check_quiescent() const {
     for (const auto& [inode, entry] : tables_.files.files_) {
       const std::shared_ptr<OpenFile> file = entry.lock();
-      if (!file->pipeline.is_empty() || file->pipeline.is_releasing() || file->holds.contains(is_any_hold) ||
-          file->leases.is_acquiring() || file->size_watch.announcements_.get_task_count() > 0) {
+      if (!file->pipeline.is_empty() || file->pipeline.is_releasing() ||
+          file->range_locks.contains(is_any_range_lock) || file->leases.is_acquiring() ||
+          file->size_watch.announcements_.get_task_count() > 0) {
         return make_error(ErrorCode::kBusy, "inode {} has uncommitted changes", to_inode_number(inode));
       }
     }

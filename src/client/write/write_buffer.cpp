@@ -65,13 +65,13 @@ std::vector<FragmentMap> WriteBuffer::take_all(uint64_t stripe_size) {
   std::vector<FragmentMap> parts;
   while (!fragments_.is_empty()) {
     Range part = kWholeFile;
-    uint64_t room = stripe_size;
+    uint64_t free_capacity = stripe_size;
     for (const auto& [end, fragment] : fragments_.get_intervals()) {
-      if (fragment.range.get_length() > room) {
-        part.end = align_down(fragment.range.begin + room, kBlockSize);
+      if (fragment.range.get_length() > free_capacity) {
+        part.end = align_down(fragment.range.begin + free_capacity, kBlockSize);
         break;
       }
-      room -= fragment.range.get_length();
+      free_capacity -= fragment.range.get_length();
     }
     parts.push_back(take_range(part));
   }

@@ -45,7 +45,7 @@ class WriteBuffer {
 
   Fragment chunk_;  // Receives small writes.
   size_t chunk_used_ = 0;
-  Range last_copy_;  // The last fragment, if it ends at `chunk_used_` and has not been cut since.
+  Range last_copy_;  // The last fragment, if it ends at `chunk_used_` and has not been split since.
 };
 
 }  // namespace dcfs::client

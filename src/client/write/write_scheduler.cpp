@@ -139,12 +139,13 @@ Task<Status> WriteScheduler::try_admit(const ShardSession& session, uint64_t byt
   co_return Status();
 }
 
-Task<Status> WriteScheduler::admit_holder(const ShardSession& session, uint64_t bytes, WriteReservation& reservation) {
+Task<Status> WriteScheduler::admit_lock_owner(const ShardSession& session, uint64_t bytes,
+                                              WriteReservation& reservation) {
   const TimePoint start = get_time();
   while (stall_time_ <= get_progress_time() && !make_memory_available(bytes, memory_limit_) &&
          count_draining_bytes() > 0) {
     DCFS_CO_RETURN_IF_ERROR(check_progress(start));
-    co_await room_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+    co_await capacity_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
   }
   co_return admit_at_once(session, bytes, reservation);
 }
@@ -169,7 +170,7 @@ Task<Status> WriteScheduler::reserve_space(uint64_t bytes, TimePoint deadline, W
 
 Task<WriteReservation> WriteScheduler::reserve_memory(const ShardSession& session, uint64_t bytes) {
   while (!(co_await wait_for_memory(session, bytes, get_time())).is_ok()) {
-    co_await room_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+    co_await capacity_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
   }
   WriteReservation reservation;
   reservation.memory_ = charge_memory(session, bytes);
@@ -178,7 +179,7 @@ Task<WriteReservation> WriteScheduler::reserve_memory(const ShardSession& sessio
 
 Task<> WriteScheduler::wait_for_admission() {
   while (is_admission_queue_full()) {
-    co_await room_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+    co_await capacity_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
     queue_drain_deadline_ = get_time() + kQueueDrainTime;
   }
 }
@@ -190,7 +191,7 @@ bool WriteScheduler::is_admission_queue_full() const {
 }
 
 bool WriteScheduler::is_delaying_requests() const {
-  // Without stripes in flight, the memory belongs to writes that may themselves be waiting for a hold.
+  // Without stripes in flight, the memory belongs to writes that may themselves be waiting for a range lock.
   return is_admission_queue_full() ? count_sealed_bytes() > 0 : get_time() < queue_drain_deadline_;
 }
 
@@ -200,13 +201,13 @@ Task<Status> WriteScheduler::wait_for_memory(const ShardSession& session, uint64
     const uint64_t used_bytes = sum_bytes_of_valid_sessions(memory_);
     if (used_bytes == 0 || used_bytes + bytes <= memory_limit_ / kExcessMemoryDivisor) break;
     DCFS_CO_RETURN_IF_ERROR(check_progress(start));
-    co_await room_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+    co_await capacity_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
   }
   co_return Status();
 }
 
 ByteCharge WriteScheduler::charge_memory(const ShardSession& session, uint64_t bytes) {
-  return {memory_.try_emplace(&session, ByteCharge::Counter{room_changed_}).first->second, bytes};
+  return {memory_.try_emplace(&session, ByteCharge::Counter{capacity_changed_}).first->second, bytes};
 }
 
 bool WriteScheduler::make_memory_available(uint64_t bytes, uint64_t limit) {
@@ -224,8 +225,8 @@ Task<> WriteScheduler::pace_writer(uint64_t bytes) {
       stall_time_ = get_time();
       co_return;
     }
-    co_await room_changed_.wait_until(expected_writes_.empty() ? get_time() + timeouts::kProgressCheckInterval
-                                                               : expected_writes_.front().expiry_time);
+    co_await capacity_changed_.wait_until(expected_writes_.empty() ? get_time() + timeouts::kProgressCheckInterval
+                                                                   : expected_writes_.front().expiry_time);
   }
   // Without this charge, one opening would release every waiting writer.
   expected_writes_.push_back({get_time() + kExpectedWriteLifetime, {expected_, bytes}});
@@ -239,7 +240,7 @@ Task<Status> WriteScheduler::wait_for_backlog() {
       stall_time_ = get_time();
       co_return status;
     }
-    co_await room_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+    co_await capacity_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
   }
   co_return Status();
 }
@@ -270,7 +271,7 @@ TimePoint WriteScheduler::get_progress_time() const {
 }
 
 ByteCharge WriteScheduler::charge_sealed(const ShardSession& session, uint64_t bytes) {
-  return {sealed_.try_emplace(&session, ByteCharge::Counter{room_changed_}).first->second, bytes};
+  return {sealed_.try_emplace(&session, ByteCharge::Counter{capacity_changed_}).first->second, bytes};
 }
 
 uint64_t WriteScheduler::count_sealed_bytes() const { return sum_bytes(sealed_); }
@@ -323,7 +324,7 @@ Task<Result<std::vector<StripeWriter::StoredStripe>>> WriteScheduler::store_in_w
 
 WriteScheduler::UnsealedPosition WriteScheduler::add_unsealed_file(std::function<void()> seal) {
   unsealed_file_added_.notify_all();
-  room_changed_.notify_all();
+  capacity_changed_.notify_all();
   return unsealed_files_.insert(unsealed_files_.end(), {get_time(), std::move(seal)});
 }
 

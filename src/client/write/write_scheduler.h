@@ -87,12 +87,12 @@ class WriteScheduler {
   Task<Result<WriteReservation>> reserve(const ShardSession& session, uint64_t bytes);
   // Like admit(), beyond the limit.
   Status admit_at_once(const ShardSession& session, uint64_t bytes, WriteReservation& reservation);
-  // Like admit(), for a writer whose hold other writers may be waiting for. It waits only for sealed data.
-  Task<Status> admit_holder(const ShardSession& session, uint64_t bytes, WriteReservation& reservation);
+  // Like admit(), for a writer whose range lock other writers may be waiting for. It waits only for sealed data.
+  Task<Status> admit_lock_owner(const ShardSession& session, uint64_t bytes, WriteReservation& reservation);
   // For data that cannot be refused: takes no space credit, and waits for memory without a timeout.
   Task<WriteReservation> reserve_memory(const ShardSession& session, uint64_t bytes);
-  // Call it after buffering `bytes`, and before acknowledging them. Waits, in arrival order, until there is room for as
-  // many again. If nothing progresses it returns too, and reserve() then fails until something does.
+  // Call it after buffering `bytes`, and before acknowledging them. Waits, in arrival order, until there is space for
+  // as many again. If nothing progresses it returns too, and reserve() then fails until something does.
   Task<> pace_writer(uint64_t bytes);
   // Like pace_writer(), for a writer that has reserved its memory already. Fails if nothing progresses.
   Task<Status> wait_for_backlog();
@@ -100,7 +100,7 @@ class WriteScheduler {
   Task<> wait_for_admission();
   // Whether requests may be queued behind wait_for_admission(), and stripes in flight will let them advance.
   bool is_delaying_requests() const;
-  // The same, or writes wait for memory.
+  // True if is_delaying_requests(), or if writes wait for memory.
   bool has_queued_writes() const { return unadmitted_.bytes > 0 || is_delaying_requests(); }
   // Advances while this client's stripes do, even if they only wait in queues.
   uint64_t get_progress_count() const { return writer_.get_progress().count; }
@@ -112,7 +112,7 @@ class WriteScheduler {
   bool has_spare_memory() const { return count_sealed_bytes() < memory_limit_ / 4; }
   // Counts sealed data until it is committed through `session`.
   ByteCharge charge_sealed(const ShardSession& session, uint64_t bytes);
-  // Stores `data` once the window has room. It counts as backlog from this call, not from the start of the task.
+  // Stores `data` once the window has space. It counts as backlog from this call, not from the start of the task.
   Task<Result<std::vector<StripeWriter::StoredStripe>>> store(InodeId inode, BufferChain data,
                                                               StripeWriter::AbandonedStripeHandler on_abandoned);
 
@@ -154,16 +154,16 @@ class WriteScheduler {
   StripeIdAllocator& stripe_ids_;
   const uint64_t memory_limit_;
 
-  Condition room_changed_;
+  Condition capacity_changed_;
   std::map<const ShardSession*, ByteCharge::Counter> memory_;
   std::map<const ShardSession*, ByteCharge::Counter> sealed_;
-  ByteCharge::Counter backlog_{room_changed_};  // Sealed, and waiting for the window.
+  ByteCharge::Counter backlog_{capacity_changed_};  // Sealed, and waiting for the window.
   Semaphore admission_{1};
-  ByteCharge::Counter unadmitted_{room_changed_};
+  ByteCharge::Counter unadmitted_{capacity_changed_};
   TimePoint queue_drain_deadline_ = TimePoint::min();
 
   Semaphore pacing_turn_{1};
-  ByteCharge::Counter expected_{room_changed_};
+  ByteCharge::Counter expected_{capacity_changed_};
   std::deque<ExpectedWrite> expected_writes_;
   TimePoint stall_time_ = TimePoint::min();  // When pace_writer() last returned for lack of progress.
 

@@ -57,7 +57,7 @@ Task<> CachedSizes::update(InodeId inode) {
   const std::shared_ptr<File> file = find_file(inode);
   if (!file) co_return;
   const Semaphore::Permit lock = co_await file->update_mutex.acquire();
-  co_await raise(inode);
+  co_await increase_kernel_size(inode);
   start_lowering(inode, file);
   if (file->may_proceed) co_await file->may_proceed->wait();
 }
@@ -100,7 +100,7 @@ Task<> CachedSizes::lower_after_write(InodeId inode, std::shared_ptr<File> file,
   start_lowering(inode, file);
 }
 
-Task<std::optional<uint64_t>> CachedSizes::raise(InodeId inode, bool precedes_reply) {
+Task<std::optional<uint64_t>> CachedSizes::increase_kernel_size(InodeId inode, bool precedes_reply) {
   const std::shared_ptr<File> file = find_file(inode);
   if (!file) co_return std::nullopt;
   const Semaphore::Permit lock = co_await file->notification_mutex.acquire();
@@ -135,13 +135,13 @@ Task<> CachedSizes::raise_for_pages(InodeId inode, uint64_t end, bool is_writabl
   const std::shared_ptr<File> file = files_.at(inode);
   if (is_writable) {
     file->lowering_threads.clear();  // PageTruncations keeps their zeros out of the write-backs.
-    co_await raise(inode);
+    co_await increase_kernel_size(inode);
     co_return;
   }
   if (file->min_size >= end && file->store_mutex.get_used_units() == 0) co_return;
   const auto is_raised = std::make_shared<bool>(false);
   size_tasks_.spawn([this, inode, file, is_raised]() -> Task<> {
-    co_await raise(inode);
+    co_await increase_kernel_size(inode);
     *is_raised = true;
     file->raise_progressed.notify_all();
   });
@@ -309,7 +309,7 @@ Task<> CachedSizes::prepare_write_reply(InodeId inode, pid_t thread, Range range
   const std::shared_ptr<File> file = files_.at(inode);
   for (std::optional<uint64_t> size; size != std::min(end, get_size(inode).value_or(end)) ||
                                      !file->lowering_threads.empty() || file->zeroed_offset;) {
-    if (shrink_count < file->shrink_count) co_await raise(inode);
+    if (shrink_count < file->shrink_count) co_await increase_kernel_size(inode);
     co_await wait_until_replies_applied(file->lowering_threads, has_dropped_pages);
     size = std::min(end, get_size(inode).value_or(end));
     // If another client has shrunk the file since the call began, the reply makes the kernel's size too large.
@@ -343,7 +343,7 @@ void CachedSizes::prepare_reply(proto::Attributes& attributes, pid_t thread, std
       std::min(get_size(attributes.inode_id()).value_or(attributes.size()), raised_size.value_or(UINT64_MAX));
   std::shared_ptr<File>& file = files_[attributes.inode_id()];
   if (!file) file = std::make_shared<File>(size);
-  // The reply to a lowering must not overtake a raise().
+  // The reply to a lowering must not overtake a increase_kernel_size().
   if (size > file->max_size && get_size(attributes.inode_id()) && is_own_thread(thread)) size = file->max_size;
   attributes.set_size(size);
   if (size < file->max_size) record_shrink(attributes.inode_id(), file);
@@ -442,7 +442,7 @@ void CachedSizes::record_write(InodeId inode, uint64_t end, bool may_append) {
 Task<> CachedSizes::record_failed_write(InodeId inode, uint64_t end) {
   const std::shared_ptr<File> file = find_file(inode);
   if (!file) co_return;
-  co_await raise(inode);
+  co_await increase_kernel_size(inode);
   // Either the kernel's size had reached `end` when it sent the request, or it keeps the inode locked until the reply.
   file->append_offsets.remove_below(std::min(end, file->min_size));
   file->append_offsets.add(file->min_size);
@@ -453,7 +453,7 @@ std::shared_ptr<void> CachedSizes::register_writer(InodeId inode) {
   // Without a writable handle, no write call is in progress.
   if (file->writer_count++ == 0 && file->notification_mutex.get_used_units() == 0) {
     file->append_offsets.remove_outdated(
-        file->append_offsets.mark_current(file->min_size, file->get_certain_max_size()));
+        file->append_offsets.mark_current(file->min_size, file->get_size_upper_bound()));
     if (!may_need_lowering(inode)) file->min_epoch_offset = 0;
   }
   start_pruning_append_offsets(inode, file);
@@ -477,7 +477,7 @@ void CachedSizes::update_epoch(InodeId inode, File& file) {
 
 void CachedSizes::start_pruning_append_offsets(InodeId inode, const std::shared_ptr<File>& file) {
   const bool is_outdated = (file->min_epoch_offset > 0 && !may_need_lowering(inode)) ||
-                           file->append_offsets.has_offset_outside(file->min_size, file->get_certain_max_size());
+                           file->append_offsets.has_offset_outside(file->min_size, file->get_size_upper_bound());
   if (file->writer_count > 0 && is_outdated && !std::exchange(file->is_pruning_append_offsets, true)) {
     pruning_tasks_.spawn(prune_append_offsets(inode, file));
   }
@@ -488,7 +488,7 @@ Task<> CachedSizes::prune_append_offsets(InodeId inode, std::shared_ptr<File> fi
   uint64_t generation = 0;
   {
     const Semaphore::Permit lock = co_await file->notification_mutex.acquire();
-    generation = file->append_offsets.mark_current(file->min_size, file->get_certain_max_size());
+    generation = file->append_offsets.mark_current(file->min_size, file->get_size_upper_bound());
     if (!may_need_lowering(inode)) epoch = file->epoch;
   }
   const bool have_calls_ended = co_await notifier_.try_wait_for_write_calls(inode);

@@ -33,7 +33,7 @@ class CachedSizes {
   Task<> update(InodeId inode);
   // Makes it at least get_size(), and returns that value, which can have grown since. If it `precedes_reply` to a
   // request for attributes, that reply can still lower a larger size.
-  Task<std::optional<uint64_t>> raise(InodeId inode, bool precedes_reply = false);
+  Task<std::optional<uint64_t>> increase_kernel_size(InodeId inode, bool precedes_reply = false);
   // The same before a reply with pages whose data ends at `end`. A raise can wait for threads that wait for those
   // pages. Unless they are writable, this then returns early, and the pages are dropped before the size grows.
   Task<> raise_for_pages(InodeId inode, uint64_t end, bool is_writable);
@@ -63,13 +63,14 @@ class CachedSizes {
   Task<> wait_for_notifications(InodeId inode);
 
   // Call it just before each reply to `thread` with `attributes`. Sets their size to get_size(): a smaller one would
-  // make the kernel drop dirty pages. So can any change of its size, which `raised_size`, from a raise() just before,
-  // avoids.
+  // make the kernel drop dirty pages. So can any change of its size, which `raised_size`, from a increase_kernel_size()
+  // just before, avoids.
   void prepare_reply(proto::Attributes& attributes, pid_t thread, std::optional<uint64_t> raised_size = std::nullopt);
-  // The same for SETATTR, whose reply the kernel never discards.
+  // Like prepare_reply(), for SETATTR, whose reply the kernel never discards.
   void prepare_unconditional_reply(proto::Attributes& attributes, pid_t thread);
   // Call it just before the reply to SETATTR, LINK or CREATE. The kernel applies their size when `thread` next runs,
-  // whatever has happened since, and discards the pages beyond it, even dirty ones. So raise() waits for that.
+  // whatever has happened since, and discards the pages beyond it, even dirty ones. So increase_kernel_size() waits for
+  // that.
   void record_unversioned_reply(InodeId inode, pid_t thread, bool holds_inode_lock);
   // A request for which the kernel has locked the inode shows that the replies under that lock have been applied.
   void record_locking_request(InodeId inode);
@@ -106,7 +107,7 @@ class CachedSizes {
     explicit File(uint64_t size) : min_size(size), max_size(size), append_offsets(size) {}
     void add_possible_size(uint64_t size);
     bool is_resizing_thread_blocked() const { return resizing_thread != 0 && is_waiting_for_page(resizing_thread); }
-    uint64_t get_certain_max_size() const { return may_exceed_max_size ? UINT64_MAX : max_size; }
+    uint64_t get_size_upper_bound() const { return may_exceed_max_size ? UINT64_MAX : max_size; }
 
     uint64_t min_size;
     uint64_t max_size;

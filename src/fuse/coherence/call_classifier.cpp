@@ -227,13 +227,13 @@ Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, 
                         .get_thread_status = get_thread_status,
                         .get_wait_site = get_wait_site};
   const bool ends_inside_block = transfer.get_end() % kBlockSize != 0;
-  // The parts of an append must stay adjacent even if the cut is on a block boundary.
+  // The parts of an append must stay adjacent even if the split is on a block boundary.
   const bool is_append = transfer.is_write && (transfer.flags & O_APPEND) != 0;
-  // A cut request has a byte in each of its pages.
-  const bool may_be_cut = transfer.length >= get_page_limit(max_length);
+  // A split request has a byte in each of its pages.
+  const bool may_be_split = transfer.length >= get_page_limit(max_length);
   const bool needs_inspection =
       ends_inside_block || is_append || (call.has_max_length && transfer.extends_watched_file);
-  if (!may_be_cut || !needs_inspection) co_return call;
+  if (!may_be_split || !needs_inspection) co_return call;
   const std::optional<bool> continues = co_await inspect_call(transfer, max_length, workers);
   call.will_continue = continues.value_or(false);
   call.may_continue = continues.value_or(ends_inside_block || is_append);

@@ -51,9 +51,9 @@ Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, 
 Task<DirectoryNodes::Lookup> inspect_lookup(pid_t thread_id, std::string name, Semaphore& workers);
 // True if the thread of a synchronous request is known to be in truncate(2), ftruncate(2) or open(2).
 Task<bool> may_be_truncating(uint64_t thread_id, Semaphore& workers);
-// The same for io_submit(2) and io_uring_enter(2).
+// True if the thread is known to be in io_submit(2) or io_uring_enter(2).
 Task<bool> is_submitting_io(uint64_t thread_id, Semaphore& workers);
-// The same for syncfs(2).
+// True if the thread is known to be in syncfs(2).
 Task<bool> is_in_syncfs(uint64_t thread_id, Semaphore& workers);
 
 // A WRITE has the flags of the descriptor, but not those of pwritev2(2). Returns whether its call appends, unless the
@@ -63,9 +63,9 @@ Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, bool may_have_
 // Returns at most `max_length` of the bytes that `call` writes after its part `transfer`. Blocks during page faults.
 Result<Buffer> read_next_bytes(const Transfer& transfer, const TransferCall& call, uint64_t max_length);
 
-// The kernel cuts a call at `max_length`, and a vectored call also after about 256 segments. No field of a request says
-// whether it is the last, so this compares it with the arguments of the call in which its thread sleeps. If those are
-// unavailable, as for io_uring, the result only says that the call may continue. `workers` has
+// The kernel splits a call at `max_length`, and a vectored call also after about 256 segments. No field of a request
+// says whether it is the last, so this compares it with the arguments of the call in which its thread sleeps. If those
+// are unavailable, as for io_uring, the result only says that the call may continue. `workers` has
 // kMaxInspectionWorkerCount units.
 Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, Semaphore& workers);
 

@@ -17,8 +17,8 @@ class CallEndDetector {
   Task<> wait_for_check() const { return sleep_for(get_check_delay()); }
   Duration get_check_delay() const;
   // `are_requests_delayed` tells that the mount itself may be delaying the last reply or the next request.
-  // `is_wait_futile` tells that an uninterruptible sleep of the thread will be followed by no further request.
-  bool check_call_ended(bool are_requests_delayed, bool is_wait_futile = false);
+  // `is_blocked_outside_call` tells that an uninterruptible sleep of the thread will be followed by no further request.
+  bool check_call_ended(bool are_requests_delayed, bool is_blocked_outside_call = false);
   // True if a timeout may have ended the wait, so that the thread can still be in its call.
   bool has_timed_out() const;
 

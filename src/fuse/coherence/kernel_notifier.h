@@ -50,7 +50,7 @@ class KernelNotifier {
   // Makes the kernel send GETATTR, from a thread of this process. Returns whether its cached attributes then satisfy
   // `is_expected`. If they cannot be read, they appear to be all zeros.
   Task<bool> try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected);
-  // The same for a cached size of at most `max_size`, which may change meanwhile.
+  // Like try_refresh_attributes(), for a cached size of at most `max_size`, which may change meanwhile.
   Task<bool> try_lower_size(InodeId inode, const uint64_t& max_size);
   // Returns nothing if the size cannot be read.
   Task<std::optional<uint64_t>> read_cached_size(InodeId inode);

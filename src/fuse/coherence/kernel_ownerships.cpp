@@ -25,11 +25,12 @@ proto::Attributes KernelOwnerships::Node::make_attributes() const {
   return attributes;
 }
 
-std::optional<proto::Attributes> KernelOwnerships::find_certain(NodeId node, bool may_overlap_update) const {
+std::optional<proto::Attributes> KernelOwnerships::find_unambiguous_attributes(NodeId node,
+                                                                               bool may_overlap_update) const {
   const auto entry = nodes_.find(node);
   if (entry == nodes_.end()) return std::nullopt;
   const State state = entry->second.state;
-  if (state != State::kCertain && (state != State::kUpdated || may_overlap_update)) return std::nullopt;
+  if (state != State::kUnambiguous && (state != State::kUpdated || may_overlap_update)) return std::nullopt;
   return entry->second.make_attributes();
 }
 
@@ -87,7 +88,7 @@ void KernelOwnerships::record_reply(NodeId node, const proto::Attributes& attrib
 
 void KernelOwnerships::record_unconditional_reply(NodeId node, const proto::Attributes& attributes) {
   record_reply(node, attributes);
-  nodes_.at(node).state = State::kCertain;
+  nodes_.at(node).state = State::kUnambiguous;
 }
 
 void KernelOwnerships::add_reference(NodeId node, const proto::Attributes& attributes) {

@@ -22,7 +22,7 @@ class KernelOwnerships {
   // Returns attributes in which only the inode id, the mode and the owners count, unless the kernel may have checked a
   // request against other ones. If `may_overlap_update`, that includes a check that came before an update() during the
   // call.
-  std::optional<proto::Attributes> find_certain(NodeId node, bool may_overlap_update) const;
+  std::optional<proto::Attributes> find_unambiguous_attributes(NodeId node, bool may_overlap_update) const;
 
   // Returns the attributes of the latest reply, with no link and no block.
   std::optional<proto::Attributes> find_as_removed(NodeId node) const;
@@ -43,7 +43,7 @@ class KernelOwnerships {
  private:
   friend class StateSerializer;
 
-  enum class State : uint8_t { kCertain, kChanged, kUpdated, kUpdateFailed };
+  enum class State : uint8_t { kUnambiguous, kChanged, kUpdated, kUpdateFailed };
   struct Node {
     bool has_ownership(uint32_t other_mode, uint32_t other_user_id, uint32_t other_group_id) const {
       return mode == other_mode && user_id == other_user_id && group_id == other_group_id;
@@ -60,7 +60,7 @@ class KernelOwnerships {
     int64_t access_time_ns = 0;
     int64_t modification_time_ns = 0;
     int64_t change_time_ns = 0;
-    State state = State::kCertain;
+    State state = State::kUnambiguous;
   };
 
   void update_restart_record(NodeId id, const Node& node);

@@ -1,11 +1,11 @@
 #pragma once
 
 #include "fuse/coherence/caller.h"
-#include "fuse/coherence/cut_calls.h"
 #include "fuse/coherence/kernel_ownerships.h"
 #include "fuse/coherence/nested_mounts.h"
 #include "fuse/coherence/page_cache.h"
 #include "fuse/coherence/rename_detector.h"
+#include "fuse/coherence/split_io_tracker.h"
 #include "fuse/coherence/truncation_guard.h"
 
 namespace dcfs::fuse {
@@ -25,7 +25,7 @@ struct MountState {
         nested_mounts(file_system, nodes, notifier, channel.get_mount_point()),
         truncations(file_system, channel, sizes),
         pages(file_system, channel, notifier, sizes, truncations, std::move(memory)),
-        cut_calls(file_system, [this](InodeId inode) { return notifier.try_wait_for_write_calls(inode); }) {}
+        split_io_tracker(file_system, [this](InodeId inode) { return notifier.try_wait_for_write_calls(inode); }) {}
 
   // Count the kernel's references to a node: one for each reply with an entry. The second returns true if the kernel
   // has evicted a regular file.
@@ -53,7 +53,7 @@ struct MountState {
   Truncations truncations;
   TruncationGuard truncation_guard;
   PageCache pages;
-  CutCalls cut_calls;
+  SplitIoTracker split_io_tracker;
 };
 
 }  // namespace dcfs::fuse

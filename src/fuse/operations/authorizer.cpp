@@ -24,7 +24,8 @@ Identity read_identity(const Request& request, const proto::Attributes& inode) {
 }  // namespace
 
 Task<Result<Authorizer::Subject>> Authorizer::load_subject(NodeId node) {
-  if (auto cached = state_.ownerships.find_certain(node, /*may_overlap_update=*/true); cached && trusts_kernel_) {
+  if (auto cached = state_.ownerships.find_unambiguous_attributes(node, /*may_overlap_update=*/true);
+      cached && trusts_kernel_) {
     co_return Subject{*std::move(cached), {request_.get_caller().uid, {}, Identity::kAllCapabilities}};
   }
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes inode,
@@ -33,7 +34,8 @@ Task<Result<Authorizer::Subject>> Authorizer::load_subject(NodeId node) {
 }
 
 Task<Status> Authorizer::check_access(NodeId node, int access) {
-  if (const auto cached = state_.ownerships.find_certain(node, /*may_overlap_update=*/true); cached && trusts_kernel_) {
+  if (const auto cached = state_.ownerships.find_unambiguous_attributes(node, /*may_overlap_update=*/true);
+      cached && trusts_kernel_) {
     *preconditions_.add_ownerships() = make_ownership(*cached);
     co_return {};
   }
@@ -43,7 +45,7 @@ Task<Status> Authorizer::check_access(NodeId node, int access) {
 }
 
 Task<Status> Authorizer::check_open(NodeId node, int access) {
-  if (state_.ownerships.find_certain(node, /*may_overlap_update=*/false)) co_return {};
+  if (state_.ownerships.find_unambiguous_attributes(node, /*may_overlap_update=*/false)) co_return {};
   co_return co_await check_access(node, access);
 }
 

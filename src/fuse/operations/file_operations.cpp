@@ -144,7 +144,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
 }
 
 Task<CallContinuation> FileOperations::begin_transfer(Transfer transfer) {
-  const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
+  const auto pending_request = state_.split_io_tracker.record_pending_request(transfer.inode, transfer.thread_id);
   co_return co_await classify_request(transfer, channel_.get_max_io_size(), inspection_workers_);
 }
 
@@ -156,14 +156,14 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   const bool reads_pages = file.lock_owner == 0;
   if (reads_pages && open_files_.at(file.fh).flags.may_dirty_pages) mapped_handles_.insert(file.fh);
   const auto page_read =
-      state_.cut_calls.record_page_read(reads_pages ? inode : 0, {transfer.offset, transfer.get_end()});
-  std::optional<CutCalls::Arrival> arrival;
+      state_.split_io_tracker.record_page_read(reads_pages ? inode : 0, {transfer.offset, transfer.get_end()});
+  std::optional<SplitIoTracker::InFlightRequest> in_flight_request;
   std::optional<MappedBuffers::Read> mapped_read;
   file_system_.set_direct_reads(file.fh, (file.flags & O_DIRECT) != 0);  // F_SETFL can have changed it.
   if (!reads_pages) {
     mapped_read.emplace(mapped_buffers_, transfer.thread_id);
-    arrival.emplace(state_.cut_calls, inode, transfer.thread_id, Range{transfer.offset, transfer.get_end()},
-                    transfer.is_write);
+    in_flight_request.emplace(state_.split_io_tracker, inode, transfer.thread_id,
+                              Range{transfer.offset, transfer.get_end()}, transfer.is_write);
   }
   const std::optional<uint64_t> known_size = state_.sizes.get_size(inode);
   const CallContinuation call = reads_pages ? CallContinuation() : co_await begin_transfer(transfer);
@@ -171,25 +171,25 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
       const BufferChain data,
       co_await (reads_pages ? state_.pages.read(inode, file.fh, offset, length, request.get_caller().pid,
                                                 make_caller(request, state_))
-                            : state_.cut_calls.read(file.fh, offset, length, call, &*arrival)));
-  arrival.reset();
+                            : state_.split_io_tracker.read(file.fh, offset, length, call, &*in_flight_request)));
+  in_flight_request.reset();
   const uint64_t end = transfer.offset + get_total_size(data);
   if (!reads_pages && end < transfer.get_end() && end < known_size && end < state_.sizes.get_size(inode)) {
-    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    const auto pending_request = state_.split_io_tracker.record_pending_request(inode, transfer.thread_id);
     co_await file_system_.correct_known_size(inode);
   }
   if (!reads_pages && !mapped_handles_.empty()) {
-    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    const auto pending_request = state_.split_io_tracker.record_pending_request(inode, transfer.thread_id);
     co_await mapped_read->store(transfer, data, inspection_workers_);
   }
   // A read of pages makes the kernel discard no reply, and a refresh may wait for its locked page.
   if (ReadReplyDelays& delays = state_.notifier.get_read_reply_delays(); !reads_pages && delays.is_delayed(inode)) {
-    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    const auto pending_request = state_.split_io_tracker.record_pending_request(inode, transfer.thread_id);
     co_await delays.wait_for_delay_end(inode);
   }
   // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
   if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {
-    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    const auto pending_request = state_.split_io_tracker.record_pending_request(inode, transfer.thread_id);
     co_await channel_.reply_data_from_worker(request, data);
   } else {
     request.reply_data(data);
@@ -213,24 +213,25 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   state_.sizes.record_request(request.get_caller().pid);
   const auto inode_lock = state_.pages.record_locking_request(inode);
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
-  CutCalls::Arrival arrival(state_.cut_calls, inode, transfer.thread_id, {transfer.offset, transfer.get_end()},
-                            transfer.is_write);
+  SplitIoTracker::InFlightRequest in_flight_request(state_.split_io_tracker, inode, transfer.thread_id,
+                                                    {transfer.offset, transfer.get_end()}, transfer.is_write);
   // An append at an outdated size belongs elsewhere.
   if (!(file.flags & O_APPEND) && (transfer.offset == state_.sizes.get_size(inode) ||
                                    !state_.sizes.get_append_offsets(inode).contains(transfer.offset))) {
     const OpenFile& opened = open_files_.at(file.fh);
-    arrival.offer_first_bytes(opened.flags.is_append ? opened.second_handle.value_or(0) : file.fh, payload.data);
+    in_flight_request.offer_first_bytes(opened.flags.is_append ? opened.second_handle.value_or(0) : file.fh,
+                                        payload.data);
   }
   OpenFile& open_file = open_files_.at(file.fh);
   AsynchronousAppends::Write write(open_file.asynchronous_appends, state_.sizes.get_append_offsets(inode), transfer,
                                    length == channel_.get_max_io_size());
   if (state_.ownerships.is_updating(inode)) {
-    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    const auto pending_request = state_.split_io_tracker.record_pending_request(inode, transfer.thread_id);
     co_await state_.ownerships.wait_for_update(inode);
   }
   // Each write that completes makes the kernel discard the reply that would lower its size.
   if (ReadReplyDelays& delays = state_.notifier.get_read_reply_delays(); delays.is_delayed(inode)) {
-    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    const auto pending_request = state_.split_io_tracker.record_pending_request(inode, transfer.thread_id);
     co_await delays.wait_for_delay_end(inode);
   }
   Semaphore::Permit append_lock;
@@ -240,7 +241,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
     // The later parts of a call must not close the gap that a failed one leaves.
     if (open_file.failed_append_count != failed_append_count) co_return open_file.last_append_error;
   }
-  if (const Status status = co_await write_part(file.fh, transfer, std::move(payload), arrival, write,
+  if (const Status status = co_await write_part(file.fh, transfer, std::move(payload), in_flight_request, write,
                                                 make_caller(request, state_, file.fh));
       !status.is_ok()) {
     write.record_failure(status);
@@ -249,15 +250,15 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
     open_file.last_append_error = status;
     co_await state_.sizes.record_failed_write(inode, transfer.get_end());
     // A short count includes the earlier requests of the call.
-    co_await state_.sizes.prepare_write_reply(inode, request.get_caller().pid,
-                                              {transfer.offset, transfer.offset + arrival.get_written_length()},
-                                              shrink_count);
-    if (arrival.get_written_length() == 0) co_return status;
-    state_.sizes.record_write(inode, transfer.offset + arrival.get_written_length());
-    fuse_reply_write(request.release(), arrival.get_written_length());
+    co_await state_.sizes.prepare_write_reply(
+        inode, request.get_caller().pid, {transfer.offset, transfer.offset + in_flight_request.get_written_length()},
+        shrink_count);
+    if (in_flight_request.get_written_length() == 0) co_return status;
+    state_.sizes.record_write(inode, transfer.offset + in_flight_request.get_written_length());
+    fuse_reply_write(request.release(), in_flight_request.get_written_length());
     co_return {};
   }
-  const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+  const auto pending_request = state_.split_io_tracker.record_pending_request(inode, transfer.thread_id);
   co_await state_.sizes.prepare_write_reply(inode, request.get_caller().pid, {transfer.offset, transfer.get_end()},
                                             shrink_count);
   state_.sizes.record_write(inode, transfer.get_end(), write.may_append());
@@ -266,10 +267,11 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
 }
 
 Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload,
-                                        CutCalls::Arrival& arrival, AsynchronousAppends::Write& write, Caller caller) {
+                                        SplitIoTracker::InFlightRequest& in_flight_request,
+                                        AsynchronousAppends::Write& write, Caller caller) {
   WritePlacement placement{};
   {
-    const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
+    const auto pending_request = state_.split_io_tracker.record_pending_request(transfer.inode, transfer.thread_id);
     DCFS_CO_ASSIGN_OR_RETURN(
         placement, co_await write.find_placement(transfer, payload.data, state_.sizes.get_size(transfer.inode),
                                                  inspection_workers_));
@@ -281,28 +283,28 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
   CallContinuation call = co_await begin_transfer(transfer);
   call.is_later_part = write.is_later_part();
   if (call.will_continue)
-    arrival.set_next_bytes_reader(std::bind_front(&FileOperations::fetch_next_bytes, this, transfer));
+    in_flight_request.set_next_bytes_reader(std::bind_front(&FileOperations::fetch_next_bytes, this, transfer));
   {
     // The write-backs need memory and the request queue, which writes that wait with a reservation could both block.
-    const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
+    const auto pending_request = state_.split_io_tracker.record_pending_request(transfer.inode, transfer.thread_id);
     co_await file_system_.invalidate_pages(transfer.inode, transfer.offset, transfer.length);
   }
   // The kernel locks the inode for a whole write call, and exclusively for an append.
-  state_.cut_calls.end_other_appends(transfer.inode, transfer.thread_id);
+  state_.split_io_tracker.end_other_appends(transfer.inode, transfer.thread_id);
   // An asynchronous append can have released the lock.
   const bool is_exclusive = is_append && transfer.call && transfer.call->is_ok() && (*transfer.call)->is_write;
   const auto exclusive_request =
-      state_.cut_calls.record_exclusive_request(is_exclusive ? transfer.inode : 0, transfer.thread_id);
+      state_.split_io_tracker.record_exclusive_request(is_exclusive ? transfer.inode : 0, transfer.thread_id);
   const FileWriteOptions options{.is_synchronous = (transfer.flags & O_DSYNC) != 0,
                                  .must_clear_set_id = payload.must_clear_set_id,
                                  .must_start_at_end = placement == WritePlacement::kUnknown,
                                  .offset_epoch = transfer.offset_epoch};
-  DCFS_CO_ASSIGN_OR_RETURN(const uint64_t offset,
-                           co_await state_.cut_calls.write(write_handle, transfer.offset, std::move(payload.data), call,
-                                                           options, &arrival, std::move(caller)));
+  DCFS_CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await state_.split_io_tracker.write(
+                                                      write_handle, transfer.offset, std::move(payload.data), call,
+                                                      options, &in_flight_request, std::move(caller)));
   if (is_append && call.will_continue) write.expect_next_part(transfer);
   // Another client has appended since the call began, and the kernel counts only the bytes of this one.
-  if (offset > transfer.offset && !call.will_continue) co_await state_.sizes.raise(transfer.inode);
+  if (offset > transfer.offset && !call.will_continue) co_await state_.sizes.increase_kernel_size(transfer.inode);
   co_return {};
 }
 
@@ -337,7 +339,7 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
   const auto resizing_request = state_.sizes.record_resizing_request(target_inode, request.get_caller().pid);
   state_.truncation_guard.record_write(target_inode, request.get_caller().pid);
   for (const InodeId inode : {source_inode, target_inode}) {
-    state_.cut_calls.end_call(inode, request.get_caller().pid);
+    state_.split_io_tracker.end_call(inode, request.get_caller().pid);
   }
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle,
                            co_await get_write_handle(target_inode, target.fh, /*is_append=*/false));
@@ -354,7 +356,7 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
   const FileWriteOptions options{.must_clear_set_id = request.get_caller().uid != 0};
   const Result<uint64_t> copied_length =
       co_await copy_in_client(file_system_, copy, options, [&request] { return request.is_interrupted(); });
-  co_await state_.sizes.raise(target_inode);  // A copy that fails may have extended the file too.
+  co_await state_.sizes.increase_kernel_size(target_inode);  // A copy that fails may have extended the file too.
   DCFS_CO_RETURN_IF_ERROR(copied_length);
   if (*copied_length > 0) {
     co_await state_.sizes.prepare_write_reply(target_inode, request.get_caller().pid,
@@ -378,7 +380,7 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
   if (!(mode & FALLOC_FL_PUNCH_HOLE))
     DCFS_CO_RETURN_IF_ERROR(co_await check_allocation(file_system_, inode, offset, length));
   if (mode == FALLOC_FL_KEEP_SIZE) co_return {};
-  const auto exclusive_request = state_.cut_calls.record_exclusive_request(inode, request.get_caller().pid);
+  const auto exclusive_request = state_.split_io_tracker.record_exclusive_request(inode, request.get_caller().pid);
   proto::SetAttributes::Request changes;
   changes.set_inode_id(inode);
   changes.set_clear_set_id_bits(request.get_caller().uid != 0);
@@ -389,7 +391,7 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
   }
   DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(changes, make_caller(request, state_, file.fh)));
   // Otherwise the kernel would drop the pages beyond its size, even dirty ones.
-  co_await state_.sizes.raise(inode);
+  co_await state_.sizes.increase_kernel_size(inode);
   co_await state_.sizes.prepare_write_reply(inode, request.get_caller().pid,
                                             {changes.minimum_size(), changes.minimum_size()});
   state_.sizes.record_write(inode, changes.minimum_size());
@@ -397,7 +399,7 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
 }
 
 Task<Status> FileOperations::seek(Request& request, InodeId inode, off_t offset, int whence, fuse_file_info file) {
-  state_.cut_calls.end_call(inode, request.get_caller().pid);
+  state_.split_io_tracker.end_call(inode, request.get_caller().pid);
   DCFS_CO_ASSIGN_OR_RETURN(const auto found, co_await file_system_.seek(file.fh, offset, whence == SEEK_HOLE));
   if (found) {
     fuse_reply_lseek(request.release(), static_cast<off_t>(*found));
@@ -408,10 +410,10 @@ Task<Status> FileOperations::seek(Request& request, InodeId inode, off_t offset,
 }
 
 Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_file_info file) {
-  state_.cut_calls.end_call(inode, request.get_caller().pid);
-  state_.cut_calls.end_aborted_writes(inode);
+  state_.split_io_tracker.end_call(inode, request.get_caller().pid);
+  state_.split_io_tracker.end_aborted_writes(inode);
   const auto inode_lock = state_.pages.record_locking_request(inode);
-  const auto exclusive_request = state_.cut_calls.record_exclusive_request(inode, request.get_caller().pid);
+  const auto exclusive_request = state_.split_io_tracker.record_exclusive_request(inode, request.get_caller().pid);
   co_return co_await file_system_.sync(file.fh);
 }
 
@@ -429,7 +431,7 @@ Task<Status> FileOperations::commit_all(pid_t thread, bool is_result_seen) {
   }
   // The kernel only starts the write-backs of a FUSE mount.
   for (const InodeId inode : inodes) {
-    if (thread != 0) state_.cut_calls.end_call(inode, thread);
+    if (thread != 0) state_.split_io_tracker.end_call(inode, thread);
     co_await state_.pages.write_back_stores(inode, start_time);
   }
   co_return co_await file_system_.sync_all(is_result_seen);
@@ -438,7 +440,7 @@ Task<Status> FileOperations::commit_all(pid_t thread, bool is_result_seen) {
 Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_info file) {
   // KernelNotifier can also have duplicated a descriptor.
   if (file.fh == kNotifierHandle || is_own_thread(request.get_caller().pid)) co_return {};
-  state_.cut_calls.end_call(inode, request.get_caller().pid);
+  state_.split_io_tracker.end_call(inode, request.get_caller().pid);
   state_.lock_attribution->record_close(inode, file.fh, request.get_caller().pid);
   // The locks must be released even if the request is cancelled.
   const Future<Status> result;
@@ -477,7 +479,7 @@ Task<Status> FileOperations::release(Request& request, InodeId inode, fuse_file_
   Status status = co_await locks_.release_open_file_locks(inode, file);
   file_system_.get_restart_log().erase({client::RestartRecord::kFileHandle, {file.fh}});
   for (const std::optional<FileHandle> handle : {second_handle, std::optional(file.fh)}) {
-    const Status close_status = handle ? co_await state_.cut_calls.close(*handle) : Status();
+    const Status close_status = handle ? co_await state_.split_io_tracker.close(*handle) : Status();
     if (status.is_ok()) status = close_status;
   }
   co_return status;

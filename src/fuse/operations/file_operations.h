@@ -29,7 +29,7 @@ class FileOperations {
   Task<Status> sync(Request& request, InodeId inode, int is_data_only, fuse_file_info file);
   // sync(2) and syncfs(2).
   Task<Status> sync_all(Request& request);
-  // The same without a request. `thread` is the caller, or 0 if that is unknown.
+  // Like sync_all(), without a request. `thread` is the caller, or 0 if that is unknown.
   Task<Status> commit_all(pid_t thread, bool is_result_seen);
   // Each close of a descriptor.
   Task<Status> flush(Request& request, InodeId inode, fuse_file_info file);
@@ -60,8 +60,9 @@ class FileOperations {
   Task<Status> finish_open(Request& request, InodeId inode, FileHandle handle, fuse_file_info file,
                            proto::Attributes* attributes);
   Task<Status> write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload,
-                          CutCalls::Arrival& arrival, AsynchronousAppends::Write& write, Caller caller);
-  // A CutCalls::Arrival::NextBytesReader for `transfer`.
+                          SplitIoTracker::InFlightRequest& in_flight_request, AsynchronousAppends::Write& write,
+                          Caller caller);
+  // A SplitIoTracker::Arrival::NextBytesReader for `transfer`.
   Task<Result<Buffer>> fetch_next_bytes(Transfer transfer, uint64_t max_length);
   Task<Result<FileHandle>> get_write_handle(InodeId inode, FileHandle handle, bool is_append);
   Task<Status> sync_and_unlock(InodeId inode, fuse_file_info file);

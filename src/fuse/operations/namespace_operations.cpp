@@ -58,7 +58,7 @@ Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::L
   if (!is_own_thread(request.get_caller().pid)) {
     co_await state_.ownerships.update(node, attributes);
     co_await state_.pages.prepare_entry_reply(attributes);
-    raised_size = co_await state_.sizes.raise(node);
+    raised_size = co_await state_.sizes.increase_kernel_size(node);
   }
   if (S_ISDIR(attributes.mode())) {
     lookup.required_node = state_.nested_mounts.find_protected_node(node);
@@ -178,7 +178,7 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   if (file.fh != 0) DCFS_CO_RETURN_IF_ERROR(file_system_.check_readable(file.fh));
   // The caller gets the size even if the kernel discards the reply, and may then touch a mapping up to it.
   std::optional<uint64_t> raised_size;
-  if (!is_notifier) raised_size = co_await state_.sizes.raise(inode, /*precedes_reply=*/true);
+  if (!is_notifier) raised_size = co_await state_.sizes.increase_kernel_size(inode, /*precedes_reply=*/true);
   if (file.fh != 0) state_.sizes.record_page_reader(inode, request.get_caller().pid);
   if (node == inode) state_.sizes.prepare_reply(attributes, request.get_caller().pid, raised_size);
   state_.ownerships.record_reply(node, attributes);
@@ -213,10 +213,10 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
     changes.set_access_time_ns(get_time_value(values.st_atim, FUSE_SET_ATTR_ATIME_NOW));
   if (field_mask & FUSE_SET_ATTR_MTIME)
     changes.set_modification_time_ns(get_time_value(values.st_mtim, FUSE_SET_ATTR_MTIME_NOW));
-  state_.cut_calls.end_call(inode, request.get_caller().pid);
+  state_.split_io_tracker.end_call(inode, request.get_caller().pid);
   if (changes.has_size() && node != inode) co_return make_error(ErrorCode::kStaleInode, "node {:#x} is an alias", node);
   state_.sizes.record_locking_request(node);
-  const auto exclusive_request = state_.cut_calls.record_exclusive_request(node, request.get_caller().pid);
+  const auto exclusive_request = state_.split_io_tracker.record_exclusive_request(node, request.get_caller().pid);
   if (changes.has_modification_time_ns() && !changes.has_size()) {
     // A later write-back of earlier stores would replace the time.
     const auto inode_lock = state_.pages.record_locking_request(inode);
@@ -416,7 +416,7 @@ Task<Status> NamespaceOperations::set_extended_attribute(Request& request, NodeI
 }
 
 Task<Status> NamespaceOperations::remove_extended_attribute(Request& request, NodeId node, std::string name) {
-  state_.cut_calls.record_inode_lock(node);
+  state_.split_io_tracker.record_inode_lock(node);
   return set_extended_attribute(request, node, std::move(name), std::nullopt, XATTR_REPLACE);
 }
 

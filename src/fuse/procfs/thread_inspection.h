@@ -108,7 +108,7 @@ std::vector<iovec> slice_segments(const std::vector<iovec>& segments, uint64_t s
 
 // Returns the call in which the thread sleeps, kUnavailable if it is runnable, or else kNotPermitted.
 Result<SystemCall> get_system_call(uint64_t thread_id);
-// The same, with an error for a call of another family.
+// Like get_system_call(), with an error for a call of another family.
 Result<TransferCall> get_transfer_call(uint64_t thread_id);
 WaitSite get_wait_site(uint64_t thread_id);
 // True if the thread sleeps in fcntl(2) with F_OFD_SETLK or F_OFD_SETLKW.

@@ -62,8 +62,8 @@ void detach_mount(const std::filesystem::path& path) {
 
 }  // namespace
 
-// With one page to spare, the byte limit cuts a call before the page limit can, whatever the alignment of the caller's
-// buffer. A call at a block-aligned offset is therefore cut only on block boundaries.
+// With one page to spare, the byte limit splits a call before the page limit can, whatever the alignment of the
+// caller's buffer. A call at a block-aligned offset is therefore split only on block boundaries.
 Channel::Channel(void* context, uint32_t max_page_count)
     : mount_namespace_(pin_mount_namespace()),
       context_(context),

@@ -111,7 +111,7 @@ class Channel {
   const UniqueDescriptor mount_namespace_;
   void* context_;
   uint32_t max_page_count_;
-  uint32_t max_io_size_;  // The kernel cuts larger read and write calls into requests of this size.
+  uint32_t max_io_size_;  // The kernel splits larger read and write calls into requests of this size.
   fuse_session* session_ = nullptr;
   MountPoint mount_point_;
   bool is_block_mount_ = false;

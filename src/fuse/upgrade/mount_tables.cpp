@@ -16,10 +16,10 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     const size_t request_count = server.operations_.operations_.size() + server.files_.value().closes_.get_task_count();
     const size_t notification_count = state.notifier.threads_->completion_handlers_.size() +
                                       (channel.sent_barrier_count_ - channel.received_barrier_count_);
-    size_t call_count = state.cut_calls.cuts_.size() + state.truncations.preparations_.size();
+    size_t call_count = state.split_io_tracker.splits_.size() + state.truncations.preparations_.size();
     for (const auto& [handle, file] : server.files_.value().open_files_) call_count += file.flushes.get_task_count();
     // A timer ends those that no handle owns.
-    for (const auto& [caller, part] : state.cut_calls.failed_parts_) call_count += part.handle == 0 ? 1 : 0;
+    for (const auto& [caller, part] : state.split_io_tracker.failed_parts_) call_count += part.handle == 0 ? 1 : 0;
     if (request_count + notification_count + call_count == 0) return {};
     return make_error(ErrorCode::kBusy, "{} requests, {} notifications and {} system calls are in progress",
                       request_count, notification_count, call_count);
@@ -27,7 +27,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
 
   static bool is_call_in_progress(const RequestServer& server, InodeId inode, uint32_t thread_id) {
     const MountState& state = server.state_.value();
-    const auto& split_calls = state.cut_calls.cuts_;
+    const auto& split_calls = state.split_io_tracker.splits_;
     const auto call = split_calls.lower_bound({.inode = inode, .thread_id = thread_id});
     return (call != split_calls.end() && call->first.inode == inode && call->first.thread_id == thread_id) ||
            state.truncations.preparations_.contains({inode, thread_id}) || has_partial_block(state, inode, thread_id);
@@ -66,7 +66,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
 
   void transfer_record(RequestServer& server) {
     MountState& state = server.state_.value();
-    transfer(state.nodes, state.renames, state.sizes, state.ownerships, state.truncation_guard, state.cut_calls,
+    transfer(state.nodes, state.renames, state.sizes, state.ownerships, state.truncation_guard, state.split_io_tracker,
              *state.lock_attribution, server.locks_, server.names_.value().link_removals_, server.directories_.value(),
              server.files_.value(), state.nested_mounts);
     if (is_loading()) start_tasks(server);
@@ -129,14 +129,14 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     transfer(file.handle_count, file.announced_threads, file.has_anonymous_failure);
   }
 
-  void transfer_record(CutCalls& calls) {
+  void transfer_record(SplitIoTracker& calls) {
     transfer(calls.stalled_appends_, calls.failed_parts_, calls.last_request_id_);
   }
-  void transfer_record(CutCalls::FailedPart& part) {
+  void transfer_record(SplitIoTracker::FailedPart& part) {
     transfer(part.end, part.request_id, part.is_asynchronous, part.status, part.handle);
   }
-  void transfer_record(CutCalls::Key& key) { transfer(key.inode, key.thread_id, key.handle, key.is_write); }
-  void transfer_record(CutCalls::StalledAppend& append) { transfer(append.request_end, append.file_end); }
+  void transfer_record(SplitIoTracker::Key& key) { transfer(key.inode, key.thread_id, key.handle, key.is_write); }
+  void transfer_record(SplitIoTracker::StalledAppend& append) { transfer(append.request_end, append.file_end); }
 
   void transfer_record(LockAttribution& attribution) { transfer(attribution.later_openers_); }
   void transfer_record(LockOperations& locks) { transfer(locks.record_lock_owners_, *locks.opener_process_ids_); }
@@ -236,8 +236,9 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
 
   // True if the thread's request in progress ends inside a block, which its next request may have to complete.
   static bool has_partial_block(const MountState& state, InodeId inode, uint32_t thread_id) {
-    const auto arrival = state.cut_calls.latest_arrivals_.find({inode, thread_id});
-    return arrival != state.cut_calls.latest_arrivals_.end() && arrival->second->range_.end % kBlockSize != 0;
+    const auto in_flight_request = state.split_io_tracker.latest_arrivals_.find({inode, thread_id});
+    return in_flight_request != state.split_io_tracker.latest_arrivals_.end() &&
+           in_flight_request->second->range_.end % kBlockSize != 0;
   }
 
   static void start_tasks(RequestServer& server) {

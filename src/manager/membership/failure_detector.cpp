@@ -47,7 +47,7 @@ void FailureDetector::suspect_server(ServerId server) {
 void FailureDetector::record_contact(ServerId server) {
   Contact& contact = contacts_[server];
   contact.last_time = get_time();
-  contact.excused_duration = 0s;
+  contact.timeout_extension = 0s;
   contact.deadline = contact.last_time + state_.get_settings().down_timeout;
 }
 
@@ -135,14 +135,14 @@ void FailureDetector::advance() {
     Contact& contact = contacts_.at(id);
     if (is_overloaded && contact.deadline > time_ && contact.refusal_time < contact.last_time) {
       // One that this leader has never heard may still be starting.
-      if (is_late(contact) && contact.excuse_time < contact.heartbeat_time) {
-        contact.excuse_time = now;
-        excused_servers_.push_back(id);
+      if (is_late(contact) && contact.timeout_extension_time < contact.heartbeat_time) {
+        contact.timeout_extension_time = now;
+        servers_with_extended_timeout_.push_back(id);
       }
       const TimePoint latest_deadline = contact.last_time + kOverloadTimeoutFactor * down_timeout;
       const TimePoint deadline =
           std::max(contact.deadline, std::min(now + get_heartbeat_interval(state_.get_settings()), latest_deadline));
-      contact.excused_duration += deadline - std::exchange(contact.deadline, deadline);
+      contact.timeout_extension += deadline - std::exchange(contact.deadline, deadline);
     }
   }
   time_ = now;
@@ -215,7 +215,7 @@ TimePoint FailureDetector::get_out_time(ServerId server) const {
 
 bool FailureDetector::has_overdue_server() const {
   return std::ranges::any_of(contacts_, [&](const auto& entry) {
-    return entry.second.deadline > time_ && entry.second.deadline - entry.second.excused_duration <= time_;
+    return entry.second.deadline > time_ && entry.second.deadline - entry.second.timeout_extension <= time_;
   });
 }
 

@@ -26,7 +26,9 @@ class FailureDetector {
   // Notes that no heartbeat could have reached the leader until now.
   void record_listener_outage();
   // Returns the late servers that an assumed overload keeps UP, each once per silence.
-  std::vector<ServerId> take_excused_servers() { return std::exchange(excused_servers_, {}); }
+  std::vector<ServerId> take_servers_with_extended_timeout() {
+    return std::exchange(servers_with_extended_timeout_, {});
+  }
   // Notes that the host of `server` has refused a connection that began at `start_time`, which no overload explains.
   void record_refusal(ServerId server, TimePoint start_time);
   // Discounts any stall of the leader, and notices the start and the end of a mass failure.
@@ -57,8 +59,8 @@ class FailureDetector {
     TimePoint first_heartbeat_time = TimePoint::max();  // Of the unbroken series that the last one belongs to.
     std::vector<ServerId> unreachable_peers;
     bool is_unreachable = false;
-    TimePoint excuse_time = TimePoint::min();
-    Duration excused_duration = 0s;  // The part of the time until `deadline` that an assumed overload has added.
+    TimePoint timeout_extension_time = TimePoint::min();
+    Duration timeout_extension = 0s;  // The part of the time until `deadline` that an assumed overload has added.
     TimePoint refusal_time = TimePoint::min();
   };
 
@@ -73,7 +75,7 @@ class FailureDetector {
   const ManagerState& state_;
   RackOutageTracker rack_outages_{state_.get_map()};
   std::map<ServerId, Contact> contacts_;
-  std::vector<ServerId> excused_servers_;
+  std::vector<ServerId> servers_with_extended_timeout_;
   TimePoint time_;
   const TimePoint start_time_ = time_;
   Duration down_timeout_ = state_.get_settings().down_timeout;  // As of the last advance().

@@ -453,12 +453,12 @@ void Membership::plan_probation(ServerPlan& plan, double downtime_score, StateUp
     update.add_event(fmt::format("server {} is stable: its probation ends", plan.record.id()));
     return;
   }
-  if (downtime_score < kProbationStartScore || !has_room_on_probation(plan.record.id(), update)) return;
+  if (downtime_score < kProbationStartScore || !is_below_probation_limit(plan.record.id(), update)) return;
   plan.state.set_is_on_probation(true);
   update.add_event(fmt::format("server {} is flapping: it is on probation and its pieces move", plan.record.id()));
 }
 
-bool Membership::has_room_on_probation(ServerId server, const StateUpdate& update) const {
+bool Membership::is_below_probation_limit(ServerId server, const StateUpdate& update) const {
   std::set<ServerId> servers{server};
   for (DriveId id = 1; id <= state_.get_drive_count(); ++id) {
     const ManagerState::Drive& drive = state_.get_drive(id);
@@ -486,7 +486,7 @@ void Membership::plan_drive_probation(const ManagerState::Drive& drive, bool has
     state.set_is_on_probation(false);
     update.add_event(fmt::format("{} is stable: its probation ends", describe_drive(*drive.record)));
   } else if (!state.is_on_probation() && (has_failed || has_unreadable_writes) && score >= kProbationStartScore &&
-             has_room_on_probation(drive.record->server_id(), update)) {
+             is_below_probation_limit(drive.record->server_id(), update)) {
     state.set_is_on_probation(true);
     update.add_event(
         fmt::format("{} keeps failing: it is on probation and gets no data", describe_drive(*drive.record)));

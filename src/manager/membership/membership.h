@@ -68,7 +68,7 @@ class Membership {
   void plan_drive_probation(const ManagerState::Drive& drive, bool has_failed, bool has_unreadable_writes,
                             proto::DriveState& state, StateUpdate& update) const;
   // True unless too many other servers are on probation, or have a drive that is.
-  bool has_room_on_probation(ServerId server, const StateUpdate& update) const;
+  bool is_below_probation_limit(ServerId server, const StateUpdate& update) const;
   void plan_existing_drive(const ServerPlan& server, const ManagerState::Drive& drive, StateUpdate& update) const;
   void plan_new_drive(const ServerPlan& server, const proto::DriveReport& report, StateUpdate& update) const;
   bool is_drive_full(const proto::DriveReport& report, bool was_full) const;

@@ -101,7 +101,7 @@ Destinations DestinationChooser::choose_destinations(GroupId group, const TaskGo
   const auto choose_new = [&](uint32_t slot, std::span<const DriveId> other_members) {
     return choose_drive(group, slot, other_members, avoided);
   };
-  // If there is room for only some slots, those that will not return come first.
+  // If there is space for only some slots, those that will not return come first.
   assign_slots(goal.replaced_slots, keep_preferred);
   assign_slots(goal.replaced_slots & assessment.out_slots, choose_new);
   assign_slots(goal.replaced_slots & ~assessment.out_slots, choose_new);
@@ -138,7 +138,7 @@ std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, uint32_t 
       return true;
     if (std::ranges::count(members, drive) > 0) return true;
     return std::cmp_greater(reserved_bytes_[drive] + get_max_replaced_slot_bytes(assessment),
-                            view_.space.get_rebuild_room(drive));
+                            view_.space.get_rebuild_capacity(drive));
   };
   const auto is_avoided = [&](DriveId drive) {
     return std::ranges::find(avoided, drive, &proto::SlotAssignment::drive_id) != avoided.end();

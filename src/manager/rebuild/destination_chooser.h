@@ -27,7 +27,7 @@ class DestinationChooser {
   Destinations choose_destinations(GroupId group, const TaskGoal& goal, const Destinations& preferred,
                                    const Destinations& avoided);
   // Puts any reachable slot first in `destinations`, so that a task which keeps failing also runs on other servers than
-  // those that it writes to. Their links to the members may be cut.
+  // those that it writes to. Their links to the members may be down.
   void choose_random_worker(GroupId group, Destinations& destinations) const;
   // Replaces the group's load with that of a task for `destinations`, and chooses its spares.
   void charge_task(GroupId group, const Destinations& destinations);

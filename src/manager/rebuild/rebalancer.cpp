@@ -96,7 +96,7 @@ void Rebalancer::plan_changes(bool has_report_backlog, StateUpdate& update) {
 }
 
 // An open group counts one piece more than it holds, so that the memberships of a nearly empty cluster even out too.
-// Only bytes count while a rebuild or the credit lacks space, because empty groups would make a drive with room look
+// Only bytes count while a rebuild or the credit lacks space, because empty groups would make a drive with space look
 // full.
 bool Rebalancer::measure_groups() {
   if (measured_count_ == 0) {
@@ -195,8 +195,8 @@ bool Rebalancer::start_move_from(DriveId source, DriveId destination, StateUpdat
   // A larger slot would leave the two drives further apart than they are, and could move back and forth.
   const double max_weight = 2 * (get_fill(source) - get_fill(destination)) /
                             (sizes_.get_fill_step(source) + sizes_.get_fill_step(destination));
-  const uint64_t free_bytes =
-      is_part_of_rebuild_ ? view_.space.get_rebuild_room(destination) : view_.space.get_unreserved_bytes(destination);
+  const uint64_t free_bytes = is_part_of_rebuild_ ? view_.space.get_rebuild_capacity(destination)
+                                                  : view_.space.get_unreserved_bytes(destination);
   const std::vector<GroupId>& groups = view_.state.get_drive(source).groups;
   std::optional<std::tuple<double, GroupId, uint32_t>> best;  // The change in overlap, the group and the slot.
   for (int draw = 0; draw < kGroupSampleSize && !groups.empty(); ++draw) {

@@ -188,7 +188,7 @@ void RebuildPlanner::review_group(GroupId id) {
     }
     chooser_.forecast_task(id, goal);
   }
-  // A cancellation makes the group writable again and needs no room, so it comes first.
+  // A cancellation makes the group writable again and needs no space, so it comes first.
   const TrafficClass order = group.has_task() ? TrafficClass::kControl : goal.traffic_class;
   queue_.insert(queue_keys_[id] = {order, -get_slot_cost(view_.monitor.get_assessment(id)), id});
 }

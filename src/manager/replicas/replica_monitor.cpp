@@ -116,7 +116,7 @@ ReplicaMonitor::MemberState ReplicaMonitor::get_member_state(RaftGroupId raft_gr
                                                              const proto::RaftMember& member) const {
   const auto* server = map_.get_servers().find(member.server_id());
   if (server == nullptr) {
-    // A founding member has yet to register, but a recovered manager may never hear of a server that it has forgotten.
+    // An initial member has yet to register, but a recovered manager may never hear of a server that it has forgotten.
     const Duration silence = get_time() - start_time_;
     if (map_.get_latest_first_term(kManagerRaftGroup) == 0 || silence < map_.get_settings().down_timeout)
       return MemberState::kHealthy;
@@ -151,7 +151,8 @@ bool ReplicaMonitor::is_reported_absent(RaftGroupId raft_group, const proto::Raf
          report->second.time >= observation->first_seen_time + get_max_report_delay(map_.get_settings());
 }
 
-// An operator takes the next server down once the status is healthy, so this needs evidence, not the absence of news.
+// An operator takes the next server down once the status is healthy, so this needs evidence, not the absence of
+// reports.
 bool ReplicaMonitor::is_redundant(RaftGroupId raft_group, const proto::RaftMember& member) const {
   const MemberObservation* observation = find_observation(raft_group, member.replica_id());
   if (observation == nullptr || get_member_state(raft_group, member) >= MemberState::kDown ||

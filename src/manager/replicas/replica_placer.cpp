@@ -54,7 +54,7 @@ std::map<ServerId, proto::ReplicaReport> ReplicaPlacer::list_replica_reports(Raf
 }
 
 // The shard is newer than the manager's source, and its servers missed the recovery. Without a leader, it stays
-// unlisted until more of them return, or a recovery founds it anew.
+// unlisted until more of them return, or a recovery bootstraps it anew.
 Task<> ReplicaPlacer::adopt_shard(RaftGroupId raft_group) {
   proto::GetRaftStatus::Request request;
   request.set_raft_group_id(raft_group);
@@ -69,7 +69,7 @@ Task<> ReplicaPlacer::adopt_shard(RaftGroupId raft_group) {
   }
 }
 
-// The members are committed before any replica exists, so that every manager leader founds the same group.
+// The members are committed before any replica exists, so that every manager leader bootstraps the same group.
 Task<Status> ReplicaPlacer::add_shard() {
   const proto::RaftGroupRecord* manager = map_.get_raft_groups().find(kManagerRaftGroup);
   for (const auto& [id, server] : map_.get_servers().get_records()) {
@@ -101,7 +101,7 @@ Task<> ReplicaPlacer::found_group(proto::RaftGroupRecord record) {
     proto::CreateReplica::Request request;
     request.set_raft_group_id(record.id());
     request.set_replica_id(member.replica_id());
-    *request.mutable_founding_members() = record.members();
+    *request.mutable_initial_members() = record.members();
     request.set_first_term(record.generation().first_term());
     calls.push_back(
         cluster_.get_endpoint().call<proto::CreateReplica>(member.address(), request, {kReplicaCallTimeout}));

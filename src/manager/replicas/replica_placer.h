@@ -8,8 +8,8 @@
 
 namespace dcfs::manager {
 
-// Keeps every Raft group, the manager's included, at full strength in distinct failure domains. It founds shards, and
-// runs one loop for each group that publishes its members and has it repaired and its leader placed. It runs on the
+// Keeps every Raft group, the manager's included, at full strength in distinct failure domains. It bootstraps shards,
+// and runs one loop for each group that publishes its members and has it repaired and its leader placed. It runs on the
 // manager's leader and keeps no durable state: destroy it when leadership ends.
 class ReplicaPlacer {
  public:
@@ -25,7 +25,7 @@ class ReplicaPlacer {
 
   // Call it with every heartbeat of a registered server.
   void observe_heartbeat(const proto::Heartbeat::Request& heartbeat) { monitor_.observe_heartbeat(heartbeat); }
-  // Allows shards to be founded. Call it at the start of leadership if the cluster is initialized, or once it is.
+  // Allows shards to be bootstrapped. Call it at the start of leadership if the cluster is initialized, or once it is.
   void enable_shards() { are_shards_enabled_ = true; }
   Summary get_summary(std::optional<uint64_t> ignored_domain = {}) const {
     return monitor_.get_summary(ignored_domain);

@@ -13,7 +13,7 @@ bool has_replica(const auto& members, ReplicaId replica) {
   return std::ranges::any_of(members, [&](const auto& member) { return member.replica_id() == replica; });
 }
 
-// True also for a founding member that has yet to register.
+// True also for an initial member that has yet to register.
 bool is_in_service(const ClusterMap& map, ServerId server);
 // False for a server that `map` does not have.
 bool is_server_up(const ClusterMap& map, ServerId server);

@@ -7,7 +7,7 @@
 namespace dcfs::manager {
 
 // A server can be slow, or cut off from one client, without the manager knowing. That client then needs a writable
-// group that has room for a stripe in consecutive slots on other servers. A wide group always has. In a small cluster,
+// group that has space for a stripe in consecutive slots on other servers. A wide group always has. In a small cluster,
 // rebuilds can leave all groups on the same few servers.
 struct GroupCoverage {
   // Unless empty, a new group on these drives is needed.

@@ -176,7 +176,8 @@ class GroupMonitor {
   std::deque<Group> groups_;  // By id, from 1.
   std::vector<GroupId> awaited_groups_;
   std::vector<GroupId> reported_groups_;  // Only their usage has changed.
-  std::vector<GroupId> degraded_groups_;  // The same, but they have an unreachable member or damage.
+  std::vector<GroupId>
+      degraded_groups_;  // Only their usage has changed, but they have an unreachable member or damage.
   std::map<GroupId, std::optional<int64_t>> hidden_stripe_counts_;  // Of the groups with hidden slots.
   std::map<GroupId, std::optional<int64_t>> missing_stripe_counts_;
   std::set<GroupId> deferred_groups_;

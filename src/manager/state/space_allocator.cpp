@@ -90,7 +90,7 @@ double SpaceAllocator::get_reference_fill() {
   return reference_fill_;
 }
 
-uint64_t SpaceAllocator::get_rebuild_room(DriveId drive) const {
+uint64_t SpaceAllocator::get_rebuild_capacity(DriveId drive) const {
   if (exhausted_drives_.contains(drive)) return 0;
   return subtract_saturating(kMaxRebuildFill * state_.get_drive(drive).record->capacity_bytes(),
                              get_used_bytes(drive).value_or(0));
@@ -99,7 +99,8 @@ uint64_t SpaceAllocator::get_rebuild_room(DriveId drive) const {
 uint64_t SpaceAllocator::get_unreserved_bytes(DriveId drive) const {
   const double reserved_fill = ledger_.get_reserved_bytes() / std::max<double>(1, topology_.capacity_bytes);
   const double excluded_fill = kMaxRebuildFill - placement::kFillAfterRebuild + reserved_fill;
-  return subtract_saturating(get_rebuild_room(drive), excluded_fill * state_.get_drive(drive).record->capacity_bytes());
+  return subtract_saturating(get_rebuild_capacity(drive),
+                             excluded_fill * state_.get_drive(drive).record->capacity_bytes());
 }
 
 double SpaceAllocator::compute_mean_fill() const {

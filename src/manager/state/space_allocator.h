@@ -34,7 +34,7 @@ class SpaceAllocator {
   // go.
   double get_reference_fill();
   // Returns the raw bytes that a rebuild may still write to `drive`, which includes its reserve.
-  uint64_t get_rebuild_room(DriveId drive) const;
+  uint64_t get_rebuild_capacity(DriveId drive) const;
   // Returns the part of that which is below the fill that the budget assumes, and beside the drive's share of the
   // credit.
   uint64_t get_unreserved_bytes(DriveId drive) const;

@@ -22,7 +22,7 @@ struct Topology {
     return trusted_domain_count >= group_width &&
            trusted_domain_count + domain_count - up_domain_count > 2 * parity_count;
   }
-  // Likewise, a server in maintenance that is running takes writes when faults have left few others.
+  // A server in maintenance that is running takes writes when faults have left few others.
   bool is_maintenance_enforced() const { return unmaintained_domain_count >= 2 * parity_count; }
 
   std::vector<placement::DriveProperties> drives;  // All of them.

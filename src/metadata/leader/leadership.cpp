@@ -214,7 +214,7 @@ Task<> Leadership::wait_for_proposals() {
   }
 }
 
-Task<Status> Leadership::confirm(const proto::RequestHeader& header) {
+Task<Status> Leadership::wait_for_read_barrier(const proto::RequestHeader& header) {
   if (is_initialized) {
     DCFS_CO_RETURN_IF_ERROR(co_await replica.confirm_leadership());
   } else {

@@ -54,7 +54,7 @@ struct Leadership {
   // Waits until the commands that were proposed so far are applied or have failed.
   Task<> wait_for_proposals();
   // Makes later reads of the state linearizable, and refuses a closed session.
-  Task<Status> confirm(const proto::RequestHeader& header);
+  Task<Status> wait_for_read_barrier(const proto::RequestHeader& header);
   // Returns once the session is not dormant.
   Task<Status> resume_session(SessionId session_id);
 

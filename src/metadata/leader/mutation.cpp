@@ -30,7 +30,7 @@ Task<Result<proto::Outcome>> run_mutation(Leadership& leadership, const proto::R
                                           MutationAttempt attempt) {
   if (header.session_id() == 0) co_return make_error(ErrorCode::kInvalidArgument, "a mutation has session_id 0");
   if (!leadership.sessions.find(header.session_id())) {
-    DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(header));
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(header));
   }
   std::optional<KeyedMutex::Guard> guard;
   if (header.request_id() != 0) {

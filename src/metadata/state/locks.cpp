@@ -31,11 +31,11 @@ LockChanges plan_changes(const LockSet& locks, SessionId session_id, const FileL
   locks.visit(range, [&](const proto::HeldLock& held) {
     if (!has_same_owner(held, session_id, lock)) return true;
     changes.removed.push_back(held);
-    const Range held_range = get_lock_range(held.lock());
+    const Range locked_range = get_lock_range(held.lock());
     if (held.lock().type() == lock.type()) {
-      merged = {std::min(merged.begin, held_range.begin), std::max(merged.end, held_range.end)};
+      merged = {std::min(merged.begin, locked_range.begin), std::max(merged.end, locked_range.end)};
     } else {
-      for (const Range part : held_range.subtract(range)) add_lock(changes.remainders, session_id, held.lock(), part);
+      for (const Range part : locked_range.subtract(range)) add_lock(changes.remainders, session_id, held.lock(), part);
     }
     return true;
   });

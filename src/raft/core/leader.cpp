@@ -361,7 +361,7 @@ std::optional<ReplicaId> Leader::choose_successor() const {
   return successor_id;
 }
 
-bool Leader::is_dispensable() const {
+bool Leader::has_quorum_without_leader() const {
   return has_follower_quorum([](const Follower& follower) { return follower.silent_tick_count < kAbsenceTickCount; });
 }
 

@@ -53,7 +53,7 @@ class Leader {
   // Returns the voter to hand over to, if this leader is slow or is no longer a voter.
   std::optional<ReplicaId> choose_successor() const;
   // Whether the followers that answered recently form a quorum without this replica.
-  bool is_dispensable() const;
+  bool has_quorum_without_leader() const;
   // Responsive followers still need the entries after this index, except for those that are too far behind.
   uint64_t get_needed_index(const RaftOptions& options) const;
 

@@ -21,7 +21,7 @@ using Append = proto::AppendRaftEntries;
 inline constexpr uint64_t kRecoveryTermGap = 1000;
 
 // Whether the log that `base` describes has passed over an entry with `index` and `term`.
-inline bool has_passed_over(const proto::RaftLogBase& base, uint64_t index, uint64_t term) {
+inline bool is_entry_superseded_by_term_gap(const proto::RaftLogBase& base, uint64_t index, uint64_t term) {
   return std::ranges::any_of(base.term_gaps(),
                              [&](const auto& gap) { return gap.index() <= index && gap.term() > term; });
 }

@@ -134,7 +134,7 @@ bool RaftCore::contradicts_committed_log(uint64_t index, uint64_t term) const {
   const uint64_t known_index = std::clamp(index, storage_.get_base_index(), get_commit_index());
   const uint64_t known_term = storage_.get_entry_term(known_index);
   return (index <= known_index && term > known_term) || (index >= known_index && term < known_term) ||
-         has_passed_over(storage_.get_base(), index, term);
+         is_entry_superseded_by_term_gap(storage_.get_base(), index, term);
 }
 
 // More replicas were lost or rolled back than a group tolerates, and this one may be the only copy of those entries.
@@ -145,7 +145,8 @@ void RaftCore::record_divergence() {
 }
 
 Status RaftCore::check_snapshot(const proto::RaftLogBase& base) {
-  if (has_passed_over(base, get_commit_index(), storage_.get_entry_term(get_commit_index()))) record_divergence();
+  if (is_entry_superseded_by_term_gap(base, get_commit_index(), storage_.get_entry_term(get_commit_index())))
+    record_divergence();
   return storage_.get_status();
 }
 
@@ -395,7 +396,7 @@ void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
   if (is_tick) {
     next_tick_time_ = now + timeouts::kRaftHeartbeatInterval;
     if (!leader_->tick(now, thread_times_)) {
-      if (leader_->is_dispensable()) yield_end_time_ = now + kYieldDuration;
+      if (leader_->has_quorum_without_leader()) yield_end_time_ = now + kYieldDuration;
       return resign_leadership(now);
     }
     detector_.advance_counter(now);
@@ -421,7 +422,7 @@ void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
   // A slow leader stays until it is replaced. If the whole group is slow, no election could succeed.
   if (!is_tick || !successor_id) return;
   leader_->offer_leadership(*successor_id, commit_index_, outbox);
-  if (leader_->is_too_slow() && leader_->is_dispensable()) yield_end_time_ = now + kYieldDuration;
+  if (leader_->is_too_slow() && leader_->has_quorum_without_leader()) yield_end_time_ = now + kYieldDuration;
 }
 
 bool RaftCore::accept_leader(const proto::RaftRequestHeader& header, TimePoint now) {

@@ -60,15 +60,15 @@ void put_header_records(const proto::RaftHardState& hard_state, const proto::Raf
 RaftStorage::RaftStorage(std::unique_ptr<KeyValueStore> store)
     : store_(std::move(store)), state_(*store_, kFirstStatePrefix) {}
 
-void RaftStorage::format_store(KeyValueStore& store, const Membership& founding_membership, uint64_t first_term) {
+void RaftStorage::format_store(KeyValueStore& store, const Membership& initial_membership, uint64_t first_term) {
   WriteBatch batch;
   proto::RaftHardState hard_state;
-  if (!founding_membership.members().empty()) {
+  if (!initial_membership.members().empty()) {
     // This term has no leader, so no other entry can have this index and term.
     hard_state.set_term(first_term + 1);
     Entry entry;
     entry.set_term(first_term + 1);
-    *entry.mutable_membership() = founding_membership;
+    *entry.mutable_membership() = initial_membership;
     batch.put(make_log_key(1), entry.SerializeAsString());
   }
   put_header_records(hard_state, {}, batch);

@@ -21,8 +21,8 @@ class RaftStorage {
     uint64_t last_index = 0;
   };
 
-  // Initializes an empty store. A `founding_membership` with members becomes log entry 1.
-  static void format_store(KeyValueStore& store, const Membership& founding_membership, uint64_t first_term = 0);
+  // Initializes an empty store. A `initial_membership` with members becomes log entry 1.
+  static void format_store(KeyValueStore& store, const Membership& initial_membership, uint64_t first_term = 0);
   // Adds keys of the applied state to a new store, which load() refuses until finish_import() has run.
   static void import_page(KeyValueStore& store, const proto::StatePage& page);
   // Makes the imported keys the state as of `base`, with an empty log.

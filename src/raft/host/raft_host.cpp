@@ -36,14 +36,14 @@ std::optional<ReplicaIdentity> parse_store_name(const std::string& name) {
   return make_store_name(identity) == name ? std::optional(identity) : std::nullopt;
 }
 
-Result<raft::Membership> get_founding_membership(const proto::CreateReplica::Request& request, ServerId server_id) {
+Result<raft::Membership> get_initial_membership(const proto::CreateReplica::Request& request, ServerId server_id) {
   raft::Membership membership;
-  if (request.founding_members().empty()) return membership;
-  *membership.mutable_members() = request.founding_members();
+  if (request.initial_members().empty()) return membership;
+  *membership.mutable_members() = request.initial_members();
   DCFS_RETURN_IF_ERROR(raft::validate_membership(membership));
   const auto* member = raft::find_member(membership, request.replica_id());
   if (member == nullptr || member->server_id() != server_id) {
-    return make_error(ErrorCode::kInvalidArgument, "founding_members has no replica {} on server {}",
+    return make_error(ErrorCode::kInvalidArgument, "initial_members has no replica {} on server {}",
                       request.replica_id(), server_id);
   }
   return membership;
@@ -231,11 +231,11 @@ class RaftHost::Implementation {
     return identities;
   }
 
-  // With `founding_membership`, which may have no members, the store is new.
-  Task<Status> open_replica(ReplicaIdentity identity, std::optional<raft::Membership> founding_membership,
+  // With `initial_membership`, which may have no members, the store is new.
+  Task<Status> open_replica(ReplicaIdentity identity, std::optional<raft::Membership> initial_membership,
                             uint64_t first_term = 0) {
     DCFS_CO_ASSIGN_OR_RETURN(auto store, co_await engine_.open_store(make_store_name(identity)));
-    if (founding_membership) raft::RaftStorage::format_store(*store, *founding_membership, first_term);
+    if (initial_membership) raft::RaftStorage::format_store(*store, *initial_membership, first_term);
     // The previous process may have left writes that are visible but not durable.
     DCFS_CO_RETURN_IF_ERROR(co_await store->sync());
     DCFS_CO_ASSIGN_OR_RETURN(auto storage, raft::RaftStorage::load(std::move(store)));
@@ -319,7 +319,7 @@ class RaftHost::Implementation {
       co_return make_error(ErrorCode::kInvalidArgument, "server_id is {}, but this is server {}", request.server_id(),
                            server_id_);
     }
-    DCFS_CO_ASSIGN_OR_RETURN(raft::Membership membership, get_founding_membership(request, server_id_));
+    DCFS_CO_ASSIGN_OR_RETURN(raft::Membership membership, get_initial_membership(request, server_id_));
     const auto permit = co_await store_mutex_.acquire();
     if (const auto existing = find_replica(identity.raft_group_id); existing.is_ok()) {
       const ReplicaId existing_id = (*existing)->get_replica_id();

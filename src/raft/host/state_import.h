@@ -14,7 +14,7 @@ class StateImport {
 
   ReplicaId get_replica_id() const { return replica_id_; }
   Task<Status> add_page(const proto::ImportState::Request& request);
-  // Makes the store that of a founding member of `request`, durably, and closes it.
+  // Makes the store that of an initial member of `request`, durably, and closes it.
   Task<Status> finish(const proto::ActivateImport::Request& request, ServerId server_id);
 
  private:

@@ -48,7 +48,7 @@ class IoScheduler {
   IoScheduler(const IoScheduler&) = delete;
   IoScheduler& operator=(const IoScheduler&) = delete;
 
-  // Cuts a request of `length` bytes into slices and calls `transfer_slice` for each when its turn comes. Slices may
+  // Splits a request of `length` bytes into slices and calls `transfer_slice` for each when its turn comes. Slices may
   // run concurrently. Returns the first error, after all started slices have ended. Cancellation drops the slices
   // that have not started. The others keep their capacity until they end, so `transfer_slice` must own what it uses.
   Task<Status> run(TrafficClass traffic_class, uint64_t length, SliceFunction transfer_slice, FlowId flow_id = 0,

@@ -25,7 +25,8 @@ class ByteStream {
   // The end of the stream is an error.
   virtual Task<Result<size_t>> read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) = 0;
   virtual Task<Status> write_all(BufferChain chain) = 0;
-  // The same, but the stream may refer to the memory of the buffers from `first_index` on until the peer has read it.
+  // Like write_all(), but the stream may refer to the memory of the buffers from `first_index` on until the peer has
+  // read it.
   virtual Task<Status> write_by_reference(BufferChain chain, size_t /*first_index*/) {
     return write_all(std::move(chain));
   }

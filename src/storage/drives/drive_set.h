@@ -36,7 +36,7 @@ class DriveSet {
   uint64_t get_incarnation() const { return directory_.get_incarnation(); }
   // Returns the id of the drive at `index`, if the map has it.
   std::optional<DriveId> find_drive_id(uint32_t index) { return find_id_by_format(states_.at(index).format_id); }
-  // The same for any drive of this server.
+  // Returns the id of this server's drive with `format_id`, if the map has it.
   std::optional<DriveId> find_id_by_format(uint64_t format_id);
   // Returns the open drives that the map has.
   std::vector<DriveId> list_drive_ids();

@@ -19,7 +19,8 @@ enum class OpenRanges {
 // does not answer is UNDECIDED.
 Task<std::vector<StripeState>> resolve_stripes(ClusterClient& cluster, std::vector<StripeId> stripes,
                                                OpenRanges open_ranges);
-// The same for a garbage check, which the shards may delay. No stripe was garbage at `live_time`, if that is set.
+// Like resolve_stripes(), for a garbage check, which the shards may delay. No stripe was garbage at `live_time`, if
+// that is set.
 Task<std::vector<StripeState>> resolve_stripes_in_background(ClusterClient& cluster, std::vector<StripeId> stripes,
                                                              std::optional<TimePoint> live_time);
 

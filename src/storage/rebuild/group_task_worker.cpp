@@ -13,7 +13,7 @@ constexpr Duration kReportTimeout = 3s;
 constexpr int kMaxResultsPerReport = 1024;
 
 // Far more tasks run than transfer at a time, so that seals and inventories stay ahead of the data. A more urgent
-// class has a higher limit, and so finds room whatever the others do.
+// class has a higher limit, and so finds space whatever the others do.
 size_t get_running_task_limit(uint32_t traffic_class) {
   constexpr size_t kRunningTasksPerClass = 64;
   return kRunningTasksPerClass * (kTrafficClassCount - traffic_class);

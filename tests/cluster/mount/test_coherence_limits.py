@@ -1,4 +1,4 @@
-"""Coherence between two mounts in the cases where the kernel cuts, queues or caches a call."""
+"""Coherence between two mounts in the cases where the kernel splits, queues or caches a call."""
 
 import concurrent.futures
 import contextlib
@@ -42,7 +42,7 @@ def test_vectored_writes_of_tiny_segments_tear_no_block(mounts):
         writing.result()
 
 
-def test_cut_appends_from_several_threads_stay_whole(mounts):
+def test_split_appends_from_several_threads_stay_whole(mounts):
     segment_size, segment_count = 7, 700
 
     def append_records(mount, value):

@@ -142,7 +142,7 @@ def test_a_mount_that_can_start_no_thread_follows_another_mount(cluster):
     first, stack_size = cluster.mount(), 512 * MIB
     cluster.client_command = ["prlimit", f"--stack={stack_size}", *cluster.client_command]
     second = cluster.mount()
-    # Root ignores RLIMIT_NPROC, so this leaves no room for a further stack.
+    # Root ignores RLIMIT_NPROC, so this leaves no space for a further stack.
     pid = cluster.mount_processes[second].pid
     run_command("prlimit", f"--pid={pid}", f"--as={get_resident_bytes(pid, 'VmSize') + stack_size - MIB}")
     (first / "file").touch()

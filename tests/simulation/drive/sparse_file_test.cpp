@@ -13,7 +13,7 @@ void run_checks(SimulatedStore& store) {
   }
 }
 
-TEST(SparseFile, ExtentsThatWereFreedBeforeTheFileSystemWasFullMakeRoomForTheJournal) {
+TEST(SparseFile, ExtentsThatWereFreedBeforeTheFileSystemWasFullMakeSpaceForTheJournal) {
   SimulatedStore store(kGiB);
   store.quota = {.max_block_count = kGiB / kBlockSize};
   ASSERT_TRUE(is_success(store.reopen()));
@@ -35,7 +35,7 @@ TEST(SparseFile, ExtentsThatWereFreedBeforeTheFileSystemWasFullMakeRoomForTheJou
 }
 
 // The rounds take several times the blocks that the journal reserves, and stay within its first lap.
-TEST(SparseFile, AFullFileSystemDelaysNoCommitAndDeletionsMakeRoom) {
+TEST(SparseFile, AFullFileSystemDelaysNoCommitAndDeletionsMakeSpace) {
   SimulatedStore store(kGiB);
   store.quota = {.max_block_count = 32 * kMiB / kBlockSize};
   ASSERT_TRUE(is_success(store.reopen()));

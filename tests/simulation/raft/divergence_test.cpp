@@ -33,7 +33,7 @@ TEST_P(DivergenceTest, TheOnlyHolderOfLostEntriesKeepsItsStore) {
   cluster.start_server(holder);
   cluster.get_simulator().run_for(2s);
   EXPECT_EQ(*cluster.get_engine(holder).list_stores(),
-            std::vector{fmt::format("diverged-{}-{}", RaftCluster::kGroup, get_founding_replica_id(holder))});
+            std::vector{fmt::format("diverged-{}-{}", RaftCluster::kGroup, get_initial_replica_id(holder))});
   for (const ServerId id : others) EXPECT_EQ(cluster.list_replicas(id).size(), 1);
 }
 

@@ -94,7 +94,7 @@ RaftCluster::RaftCluster(uint64_t seed, RaftOptions options)
   }
   simulator_.run_for(10ms);
   for (ServerId server_id = 0; server_id < kVoterCount; ++server_id) {
-    EXPECT_TRUE(call<proto::CreateReplica>(server_id, make_founding_request(server_id)).is_ok());
+    EXPECT_TRUE(call<proto::CreateReplica>(server_id, make_bootstrap_request(server_id)).is_ok());
   }
   EXPECT_TRUE(wait_until_repaired(3s));
 }
@@ -241,11 +241,11 @@ proto::RaftMember RaftCluster::make_member(ServerId server_id, ReplicaId replica
   return member;
 }
 
-proto::CreateReplica::Request RaftCluster::make_founding_request(ServerId server_id) const {
+proto::CreateReplica::Request RaftCluster::make_bootstrap_request(ServerId server_id) const {
   proto::CreateReplica::Request request;
-  request.set_replica_id(get_founding_replica_id(server_id));
+  request.set_replica_id(get_initial_replica_id(server_id));
   for (ServerId member_id = 0; member_id < kVoterCount; ++member_id) {
-    *request.add_founding_members() = make_member(member_id, get_founding_replica_id(member_id));
+    *request.add_initial_members() = make_member(member_id, get_initial_replica_id(member_id));
   }
   return request;
 }

@@ -64,7 +64,7 @@ class RaftCluster {
   // Waits for a leader of a term above `term`.
   std::optional<ServerId> wait_for_leader(Duration timeout, uint64_t term = 0);
   uint64_t get_leader_term() { return get_replica(*find_leader())->get_term(); }
-  // Returns the servers of the founding members other than `leader`.
+  // Returns the servers of the initial members other than `leader`.
   static std::vector<ServerId> list_followers(ServerId leader);
   Status write(ServerId server_id, Duration timeout = 1s);
   Status read(ServerId server_id, Duration timeout = 1s);
@@ -77,7 +77,7 @@ class RaftCluster {
     });
   }
   Result<proto::GetRaftStatus::Response> get_status(ServerId server_id);
-  proto::CreateReplica::Request make_founding_request(ServerId server_id) const;
+  proto::CreateReplica::Request make_bootstrap_request(ServerId server_id) const;
   Status add_learner(ServerId leader, ServerId server_id);
   Status promote_member(ServerId leader, ReplicaId replica_id);
   Status remove_member(ServerId leader, ReplicaId replica_id);
@@ -123,6 +123,6 @@ class RaftCluster {
   std::unique_ptr<RpcEndpoint> administrator_endpoint_;
 };
 
-inline ReplicaId get_founding_replica_id(ServerId server_id) { return server_id + 1; }
+inline ReplicaId get_initial_replica_id(ServerId server_id) { return server_id + 1; }
 
 }  // namespace dcfs::raft

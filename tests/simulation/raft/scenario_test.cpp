@@ -208,7 +208,7 @@ TEST_P(RaftScenario, DeposedLeaderCannotCommitWithARolledBackFollower) {
   EXPECT_FALSE(cluster.write(old_leader, 300ms).is_ok());
 }
 
-TEST_P(RaftScenario, RepeatedFoundingRequestResurrectsNoVoter) {
+TEST_P(RaftScenario, RepeatedBootstrapRequestRecreatesNoVoter) {
   simulator.run_for(3s);
   cluster.crash_server(followers[2]);
   cluster.crash_server(followers[3]);
@@ -219,7 +219,7 @@ TEST_P(RaftScenario, RepeatedFoundingRequestResurrectsNoVoter) {
   cluster.start_server(followers[2]);
   cluster.start_server(followers[3]);
   simulator.run_for(10ms);
-  ASSERT_TRUE(cluster.call<proto::CreateReplica>(followers[0], cluster.make_founding_request(followers[0])).is_ok());
+  ASSERT_TRUE(cluster.call<proto::CreateReplica>(followers[0], cluster.make_bootstrap_request(followers[0])).is_ok());
   EXPECT_FALSE(cluster.wait_for_leader(10s, term));
   cluster.heal();
   expect_new_leader(3s);
@@ -233,7 +233,7 @@ TEST_P(RaftScenario, LaggingFollowerReceivesASnapshotAndCanLead) {
   cluster.start_server(followers[0]);
   ASSERT_TRUE(cluster.wait_until_repaired(3s));
   EXPECT_EQ(cluster.get_history().state_machine_count, state_machine_count + 2);
-  ASSERT_TRUE(cluster.transfer_leadership(leader, get_founding_replica_id(followers[0])).is_ok());
+  ASSERT_TRUE(cluster.transfer_leadership(leader, get_initial_replica_id(followers[0])).is_ok());
   expect_new_leader(100ms);
   EXPECT_EQ(leader, followers[0]);
 }
@@ -262,10 +262,10 @@ TEST_P(RaftScenario, WipedAndCorruptReplicasAreReplaced) {
 }
 
 TEST_P(RaftScenario, RemovedLeaderHandsOverAndDoesNotDisrupt) {
-  ASSERT_TRUE(cluster.remove_member(leader, get_founding_replica_id(leader)).is_ok());
+  ASSERT_TRUE(cluster.remove_member(leader, get_initial_replica_id(leader)).is_ok());
   expect_new_leader(100ms);
   const ServerId removed = followers[leader == followers[0] ? 1 : 0];
-  ASSERT_TRUE(cluster.remove_member(leader, get_founding_replica_id(removed)).is_ok());
+  ASSERT_TRUE(cluster.remove_member(leader, get_initial_replica_id(removed)).is_ok());
   simulator.run_for(10s);
   expect_same_leader();
 }
@@ -277,7 +277,7 @@ TEST_P(RaftScenario, InvalidAdministrationIsRefused) {
   EXPECT_EQ(cluster.remove_member(leader, 99).get_code(), ErrorCode::kNotFound);
   EXPECT_EQ(cluster.transfer_leadership(leader, 99).get_code(), ErrorCode::kInvalidArgument);
   EXPECT_EQ(cluster.call<proto::CreateReplica>(spare, {}).get_code(), ErrorCode::kInvalidArgument);
-  EXPECT_EQ(cluster.call<proto::CreateReplica>(spare, cluster.make_founding_request(0)).get_code(),
+  EXPECT_EQ(cluster.call<proto::CreateReplica>(spare, cluster.make_bootstrap_request(0)).get_code(),
             ErrorCode::kInvalidArgument);
   ASSERT_TRUE(cluster.add_learner(leader, spare).is_ok());
   EXPECT_EQ(cluster.promote_member(leader, RaftCluster::kVoterCount + 1).get_code(), ErrorCode::kUnavailable);
@@ -305,12 +305,12 @@ TEST_P(RaftScenario, ADelayedCreationDoesNotDeleteANewerReplica) {
 TEST_P(RaftScenario, CreationIsIdempotentAndDeletionNamesTheReplica) {
   const ServerId server_id = followers[0];
   Replica* const replica = cluster.get_replica(server_id);
-  ASSERT_TRUE(cluster.call<proto::CreateReplica>(server_id, cluster.make_founding_request(server_id)).is_ok());
+  ASSERT_TRUE(cluster.call<proto::CreateReplica>(server_id, cluster.make_bootstrap_request(server_id)).is_ok());
   proto::DeleteReplica::Request deletion;
   deletion.set_replica_id(99);
   ASSERT_TRUE(cluster.call<proto::DeleteReplica>(server_id, deletion).is_ok());
   EXPECT_EQ(cluster.get_replica(server_id), replica);
-  deletion.set_replica_id(get_founding_replica_id(server_id));
+  deletion.set_replica_id(get_initial_replica_id(server_id));
   ASSERT_TRUE(cluster.call<proto::DeleteReplica>(server_id, deletion).is_ok());
   EXPECT_TRUE(cluster.list_replicas(server_id).empty());
   EXPECT_TRUE(cluster.get_engine(server_id).list_stores()->empty());

@@ -45,14 +45,14 @@ TEST_P(SlowLeaderTest, IsReplacedByAFastReplicaAndReturnsOnlyOnceItIsFast) {
 
   const uint64_t successor_term = cluster.get_leader_term();
   for (int attempt = 0; attempt < 10; ++attempt) {
-    EXPECT_EQ(cluster.transfer_leadership(successor, get_founding_replica_id(leader)).get_code(),
+    EXPECT_EQ(cluster.transfer_leadership(successor, get_initial_replica_id(leader)).get_code(),
               ErrorCode::kUnavailable);
     simulator.run_for(500ms);
   }
   EXPECT_EQ(cluster.get_leader_term(), successor_term);
   set_slow(leader, false);
   simulator.run_for(15s);
-  EXPECT_TRUE(cluster.transfer_leadership(successor, get_founding_replica_id(leader)).is_ok());
+  EXPECT_TRUE(cluster.transfer_leadership(successor, get_initial_replica_id(leader)).is_ok());
 }
 
 TEST_P(SlowLeaderTest, StaysThroughABriefSlowdown) {
@@ -76,7 +76,7 @@ TEST(SlowGroupTest, ALeaderWhoseQuorumAnswersLateButWithinEachIntervalHandsOverT
     simulator.run_for(4s);
     const ServerId successor = cluster.find_leader().value();
     ASSERT_FALSE(slow_servers.contains(successor)) << "seed " << seed;
-    EXPECT_EQ(cluster.transfer_leadership(successor, get_founding_replica_id(leader)).get_code(),
+    EXPECT_EQ(cluster.transfer_leadership(successor, get_initial_replica_id(leader)).get_code(),
               ErrorCode::kUnavailable)
         << "seed " << seed;
   }

@@ -153,13 +153,14 @@ Task<bool> RecordingClient::write(OpenedFile file, uint64_t offset, uint64_t len
   const bool is_cut = cut_length > 0;
   const uint64_t thread_id = is_cut ? ++last_thread_id_ : 0;
   WriteReply reply =
-      co_await send_write_request(*client_.cut_calls, file.inode, file.handle, offset, data,
+      co_await send_write_request(*client_.split_io_tracker, file.inode, file.handle, offset, data,
                                   is_cut ? cut_length : length, describe_first_request(thread_id, file.flags));
   if (reply.offset.is_ok()) operation.offset = *reply.offset;
   if (reply.offset.is_ok() && is_cut) {
     const Buffer rest = data.slice(cut_length, length - cut_length);
-    reply = co_await send_write_request(*client_.cut_calls, file.inode, file.handle, operation.offset + cut_length,
-                                        rest, rest.size(), describe_last_request(thread_id, file.flags));
+    reply =
+        co_await send_write_request(*client_.split_io_tracker, file.inode, file.handle, operation.offset + cut_length,
+                                    rest, rest.size(), describe_last_request(thread_id, file.flags));
     reply.length += cut_length;
   }
   const bool has_short_count = reply.offset.get_code() == ErrorCode::kNoSpace && reply.length > 0;
@@ -177,11 +178,11 @@ Task<uint64_t> RecordingClient::read(OpenedFile file, uint64_t offset, uint64_t 
 
   const bool is_cut = cut_length > 0;
   const uint64_t thread_id = is_cut ? ++last_thread_id_ : 0;
-  auto data = co_await client_.cut_calls->read(file.handle, offset, is_cut ? cut_length : length,
-                                               describe_first_request(thread_id, file.flags));
+  auto data = co_await client_.split_io_tracker->read(file.handle, offset, is_cut ? cut_length : length,
+                                                      describe_first_request(thread_id, file.flags));
   if (is_cut && data.is_ok() && get_total_size(*data) == cut_length) {
-    auto rest = co_await client_.cut_calls->read(file.handle, offset + cut_length, length - cut_length,
-                                                 describe_last_request(thread_id, file.flags));
+    auto rest = co_await client_.split_io_tracker->read(file.handle, offset + cut_length, length - cut_length,
+                                                        describe_last_request(thread_id, file.flags));
     if (rest.is_ok()) rest->insert(rest->begin(), data->begin(), data->end());
     data = std::move(rest);
   }
@@ -214,7 +215,7 @@ Task<bool> RecordingClient::sync(OpenedFile file) {
 
 Task<bool> RecordingClient::close(OpenedFile file) {
   Operation& operation = begin_file_operation(OperationType::kSync, file);
-  co_return recorder_.end_operation(operation, co_await client_.cut_calls->close(file.handle));
+  co_return recorder_.end_operation(operation, co_await client_.split_io_tracker->close(file.handle));
 }
 
 }  // namespace dcfs::faults

@@ -99,7 +99,7 @@ void FaultInjector::overload_resource(Resource resource, bool limits_servers) {
               .files_per_client = random_.draw_scaled(4, 64),
               .client_limits = limits_servers ? options_.limits : limits};
   const uint64_t machine_count = limits_servers ? cluster_.get_server_count() : burst.client_count;
-  // Half of the work is parity. The limits keep a run cheap, and leave room for three copies on three servers.
+  // Half of the work is parity. The limits keep a run cheap, and leave space for three copies on three servers.
   burst.byte_count =
       std::min<uint64_t>({machine_count * bandwidth * queue_time / 2s, 48 * kMiB, options_.drive_size * 3 / 8});
   record_fault(fmt::format("overload begins: {} clients write {} in {} files each, and the {} have {}",

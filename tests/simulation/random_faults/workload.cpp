@@ -30,7 +30,7 @@ Workload::Workload(SimulatedCluster& cluster, Recorder& recorder, uint64_t seed,
       shared_file_count_(random_.draw_scaled(1, 8)),
       shared_file_size_(random_.draw_scaled(2 * kBlockSize, std::min(2 * stripe_size, kMaxCallLength))),
       truncation_percent_(random_.draw_element<uint32_t>({0, 2, 10})),
-      cut_call_percent_(random_.draw_element<uint32_t>({0, 25})) {
+      split_call_percent_(random_.draw_element<uint32_t>({0, 25})) {
   for (uint64_t count = random_.draw_integer(2, 4); count > 0; --count) active_clients_.push_back(&add_client());
   cluster_.run(get_client(0).get_client(), [&] { return create_initial_files(get_client(0)); });
   for (RecordingClient* client : active_clients_) start_workers(*client);
@@ -142,13 +142,13 @@ Task<> Workload::access_shared_file(RecordingClient& client, OpenedFile file) {
     const uint64_t size = co_await client.get_size(file);
     co_await client.read(file, size - std::min(size, length), length + kBlockSize);
   } else if (!file.flags.is_writable || random_.draw_percent(40)) {
-    co_await client.read(file, offset, length, draw_cut_length(length));
+    co_await client.read(file, offset, length, draw_split_length(length));
   } else if (random_.draw_percent(truncation_percent_)) {
     co_await client.truncate(file, random_.draw_percent(30) ? 0 : offset);
   } else if (random_.draw_percent(15)) {
     co_await client.sync(file);
   } else {
-    co_await client.write(file, offset, length, draw_cut_length(length));
+    co_await client.write(file, offset, length, draw_split_length(length));
   }
 }
 
@@ -299,8 +299,8 @@ uint64_t Workload::draw_length(uint64_t maximum) {
   return align_up(random_.draw_scaled(std::max(kCellSize, maximum / 256), maximum), kCellSize);
 }
 
-uint64_t Workload::draw_cut_length(uint64_t length) {
-  if (!random_.draw_percent(cut_call_percent_)) return 0;
+uint64_t Workload::draw_split_length(uint64_t length) {
+  if (!random_.draw_percent(split_call_percent_)) return 0;
   return align_down(random_.draw_integer(0, length - 1), kCellSize);
 }
 

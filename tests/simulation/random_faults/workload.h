@@ -59,7 +59,7 @@ class Workload {
   EntryName make_entry(std::string_view prefix, uint64_t index) const;
   EntryName draw_tree_entry();
   uint64_t draw_length(uint64_t maximum);
-  uint64_t draw_cut_length(uint64_t length);
+  uint64_t draw_split_length(uint64_t length);
   void remember_tree_inode(InodeId inode, bool is_directory);
 
   SimulatedCluster& cluster_;
@@ -69,7 +69,7 @@ class Workload {
   const uint64_t shared_file_count_;
   const uint64_t shared_file_size_;
   const uint32_t truncation_percent_;
-  const uint32_t cut_call_percent_;
+  const uint32_t split_call_percent_;
 
   std::deque<RecordingClient> clients_;  // Crashed ones included.
   std::vector<RecordingClient*> active_clients_;

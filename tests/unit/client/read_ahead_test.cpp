@@ -8,23 +8,23 @@ namespace dcfs::client {
 namespace {
 
 // Returns how far beyond the read its stream is now prefetched, or 0 if the read prefetched nothing.
-uint64_t simulate_read(ReadAhead& read_ahead, uint64_t offset, bool had_to_wait, uint64_t room = kGiB) {
-  const Range ahead = read_ahead.record_read({offset, offset + kMiB}, had_to_wait, room);
+uint64_t simulate_read(ReadAhead& read_ahead, uint64_t offset, bool had_to_wait, uint64_t capacity = kGiB) {
+  const Range ahead = read_ahead.record_read({offset, offset + kMiB}, had_to_wait, capacity);
   if (ahead.is_empty()) return 0;
   read_ahead.record_prefetch(ahead.end);
   return ahead.end - offset - kMiB;
 }
 
-uint64_t measure_window(bool had_to_wait, uint64_t room) {
+uint64_t measure_window(bool had_to_wait, uint64_t capacity) {
   ReadAhead read_ahead;
   uint64_t window = 0;
   for (uint64_t offset = 0; offset < 200 * kMiB; offset += kMiB) {
-    window = std::max(window, simulate_read(read_ahead, offset, had_to_wait, room));
+    window = std::max(window, simulate_read(read_ahead, offset, had_to_wait, capacity));
   }
   return window;
 }
 
-TEST(ReadAheadTest, TheWindowGrowsOnlyWhileTheReaderWaitsAndThereIsRoom) {
+TEST(ReadAheadTest, TheWindowGrowsOnlyWhileTheReaderWaitsAndThereIsSpace) {
   EXPECT_GE(measure_window(true, kGiB), 64 * kMiB);
   EXPECT_EQ(measure_window(false, kGiB), 4 * kMiB);
   EXPECT_EQ(measure_window(true, 2 * kMiB), 2 * kMiB);

@@ -67,7 +67,7 @@ TEST(ClusterMapTest, ReplicaKeepsItsStateUntilItsNextUpdate) {
   });
 }
 
-TEST(ClusterMapTest, TableThatWasLoadedByIdIsCutAtEpochBoundaries) {
+TEST(ClusterMapTest, TableThatWasLoadedByIdIsSplitAtEpochBoundaries) {
   constexpr GroupId kGroupCount = 50'000;
   proto::MapDelta delta;
   for (GroupId id = 1; id <= kGroupCount; ++id) add_group(delta, id, 1 + id % 7);

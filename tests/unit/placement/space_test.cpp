@@ -29,7 +29,7 @@ TEST(TableShapeTest, GivesTinyDrivesFewerMemberships) {
   EXPECT_EQ(get_target_group_count(20, 20 * (64 * kMiB), 10), 128);
 }
 
-TEST(SpaceTest, ReservesRoomForTheTwoLargestDomains) {
+TEST(SpaceTest, ReservesSpaceForTheTwoLargestDomains) {
   Bytes capacities(12, 100);
   EXPECT_GT(SpaceBudget(capacities, 8, 2).get_fill_limit() * 0.8, 0.6);
   capacities[3] = capacities[7] = 200;

@@ -103,7 +103,7 @@ class RaftCoreTest : public testing::Test {
     core->poll(now);
   }
 
-  // Sends `entry_count` entries that follow the founding entry.
+  // Sends `entry_count` entries that follow the initial entry.
   Result<Append::Response> append_entries(uint64_t term, int entry_count, uint64_t commit_index = 0) {
     Append::Request request;
     *request.mutable_header() = ReplicaIdentity{0, 2}.make_header(1, term);

@@ -63,7 +63,7 @@ class Server {
     proto::CreateReplica::Request request;
     request.set_replica_id(server_id_ + 1);
     for (ServerId member_id = 0; member_id < kServerCount; ++member_id) {
-      proto::RaftMember& member = *request.add_founding_members();
+      proto::RaftMember& member = *request.add_initial_members();
       member.set_replica_id(member_id + 1);
       member.set_server_id(member_id);
       member.set_address(get_address(member_id));

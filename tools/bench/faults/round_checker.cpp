@@ -77,7 +77,7 @@ void shorten_interrupted_reads(History& history) {
       return outage.may_fail_operations && overlaps(outage, operation);
     };
     if (operation.runs.empty() || std::ranges::none_of(history.outages, is_interrupting)) continue;
-    // The kernel can cut a vectored call inside a cell, whose first bytes cannot be decoded.
+    // The kernel can split a vectored call inside a cell, whose first bytes cannot be decoded.
     history::DataRun& last_run = operation.runs.back();
     last_run.length = align_down(last_run.length, history::kCellSize);
     if (last_run.length == 0) operation.runs.pop_back();

@@ -18,7 +18,7 @@ struct RecordedFile {
   uint64_t handle = 0;
 };
 
-// How the memory of a read or a write is laid out. The kernel cuts calls differently for each layout.
+// How the memory of a read or a write is laid out. The kernel splits calls differently for each layout.
 struct BufferShape {
   size_t misalignment = 0;  // Below kBlockSize.
   size_t vector_count = 1;

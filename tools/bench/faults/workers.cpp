@@ -22,7 +22,7 @@ struct SharedFile {
   bool is_truncated = false;
 };
 
-// In the small files nearly all operations conflict. In the large one, the kernel cuts calls into several requests.
+// In the small files nearly all operations conflict. In the large one, the kernel splits calls into several requests.
 constexpr auto kSharedFiles =
     std::to_array<SharedFile>({{"small", 32 * kKiB}, {"large", 10 * kMiB}, {"truncated", 256 * kKiB, true}});
 constexpr uint64_t kMaxCallSize = 3 * kMiB;

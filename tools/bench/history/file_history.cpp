@@ -105,8 +105,8 @@ bool may_follow(const FileHistory& file, const Operation& read, const DataRun& r
          });
 }
 
-// Cuts the result of `read` at block boundaries. Bytes after the end of the file count as zeros, and
-// the cells that a short count has cut are omitted.
+// Splits the result of `read` at block boundaries. Bytes after the end of the file count as zeros, and
+// the cells that a short count has truncated are omitted.
 std::map<uint64_t, std::vector<DataRun>> split_into_blocks(const Operation& read) {
   std::vector<DataRun> runs = read.runs;
   const uint64_t end = read.get_read_end();

@@ -23,14 +23,14 @@ enum class OperationType {
   // On the regular file `inode`.
   kOpen,
   kWrite,     // `length` bytes at `offset`, through `handle`. A short count is a failure, and the result `size`.
-  kAppend,    // The same, but `offset` is a result.
+  kAppend,    // Like kWrite, but `offset` is a result.
   kSync,      // fsync or close of `handle`.
   kTruncate,  // To `size`.
   kRead,      // Up to `length` bytes at `offset`. The result is `runs`.
   kGetSize,   // The result is `size`.
   // On the namespace.
   kCreateFile,       // Exclusive creation of `entry`. The result is `inode`.
-  kCreateDirectory,  // The same.
+  kCreateDirectory,  // Like kCreateFile.
   kLink,             // Makes `entry` refer to `inode`.
   kUnlink,
   kRemoveDirectory,

@@ -31,7 +31,7 @@ std::vector<Extension> list_extensions(const FileHistory& file) {
   return extensions;
 }
 
-// True if the file may have been cut to at most `size` between the two times.
+// True if the file may have been truncated to at most `size` between the two times.
 bool may_have_shrunk(const FileHistory& file, uint64_t size, TimePoint start_time, TimePoint end_time) {
   return std::ranges::any_of(file.truncations, [&](const Mutation& truncation) {
     return truncation.begin <= size && truncation.latest_time >= start_time &&

@@ -80,7 +80,7 @@ std::map<uint64_t, Segment> split_into_segments(const FileHistory& file) {
   }
   for (const Operation* read : file.reads) {
     for (const DataRun& run : read->runs) {
-      if (run.write_id == DataRun::kGarbage) continue;  // A short count has cut the cell.
+      if (run.write_id == DataRun::kGarbage) continue;  // A short count has truncated the cell.
       for (auto position = segments.find(run.offset); position->first < run.get_end(); ++position) {
         if (run.write_id == DataRun::kZeros) {
           position->second.zero_reads.push_back(read);

@@ -11,7 +11,7 @@ namespace dcfs::bench {
 // The file system that a throughput benchmark measures.
 class TestBed {
  public:
-  // Attaches to `options.mounts`, or starts a cluster with room for `stored_bytes` of files.
+  // Attaches to `options.mounts`, or starts a cluster with space for `stored_bytes` of files.
   static Result<std::unique_ptr<TestBed>> create(const ThroughputOptions& options, uint64_t stored_bytes);
   virtual ~TestBed() = default;
 

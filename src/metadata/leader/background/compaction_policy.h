@@ -11,7 +11,7 @@
 // Decides what to compact and when, without I/O. docs/space.md derives the bound on wasted space.
 namespace dcfs::metadata {
 
-// A file is judged and rewritten in segments. An extent belongs, whole, to the segment in which it starts: cutting it
+// A file is judged and rewritten in segments. An extent belongs, whole, to the segment in which it starts: splitting it
 // would leave dead bytes in the next segment, whose rewrite would do the same to the one after it.
 inline constexpr uint64_t kSegmentSize = 8 * kMiB;
 

@@ -13,7 +13,7 @@ class CopyBudget {
   enum class Purpose {
     kEfficiency,     // Such pins may take half of the free space. The rest is for clients.
     kRedundancy,     // They may take all of it.
-    kPermanentLoss,  // Likewise, and then the backup is released.
+    kPermanentLoss,  // They may take all of it, and then the backup is released.
   };
 
   explicit CopyBudget(Leadership& leadership) : leadership_(leadership) {}

@@ -163,7 +163,7 @@ void recover_decisions(Leadership& leadership) {
 // A leader has applied every entry of earlier terms that will ever commit, so their transactions are decided.
 Response<proto::GetTransactionState> handle_request(Leadership& leadership,
                                                     const proto::GetTransactionState::Request& request) {
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   proto::GetTransactionState::Response response;
   if (leadership.running_transactions.contains(to_order(request.id().order()))) co_return response;
   const auto decision =

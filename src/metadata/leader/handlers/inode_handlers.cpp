@@ -176,7 +176,7 @@ Response<proto::AnnounceSize> handle_request(Leadership& leadership, const proto
       request.inode_id(), request.header().session_id(),
       request.has_size() ? std::optional(FileSize::from_proto(request.size())) : std::nullopt);
   // A later leader may have further watchers.
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   co_return response;
 }
 
@@ -197,7 +197,7 @@ Response<proto::Commit> handle_request(Leadership& leadership, const proto::Comm
 Response<proto::SetLock> handle_request(Leadership& leadership, const proto::SetLock::Request& request) {
   proto::SetLock::Response response;
   if (request.test_only()) {
-    DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
     if (const auto held = co_await wait_for_lock(leadership, request, get_time()))
       *response.mutable_conflict() = held->lock();
     co_return response;

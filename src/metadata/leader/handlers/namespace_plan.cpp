@@ -120,7 +120,7 @@ Task<Result<proto::EntryRecord>> inspect_existing_entry(Leadership& leadership, 
 }
 
 Response<InspectInode> handle_request(Leadership& leadership, const InspectInode::Request& request) {
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   co_return co_await inspect_local_inode(leadership, request);
 }
 

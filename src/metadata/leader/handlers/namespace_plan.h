@@ -34,7 +34,7 @@ Status check_expected_entries(const proto::Preconditions& preconditions, InodeId
 // Reads an inode of any shard and its entry `name`, once no transaction is prepared on either. Recalls nothing.
 // Returns kUnavailable or kTimeout if such a transaction is in doubt.
 Task<Result<proto::InspectInode::Response>> inspect_inode(Leadership& leadership, InodeId inode_id, std::string name);
-// The same, but `name` must be valid and the inode must be a directory that was not removed.
+// Like inspect_inode(), but `name` must be valid and the inode must be a directory that was not removed.
 Task<Result<proto::InspectInode::Response>> inspect_name(Leadership& leadership, InodeId directory_id,
                                                          std::string name);
 Task<Result<proto::EntryRecord>> inspect_existing_entry(Leadership& leadership, InodeId directory_id, std::string name);

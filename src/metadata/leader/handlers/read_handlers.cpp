@@ -136,7 +136,7 @@ Response<proto::GetExtents> read_state(Leadership& leadership, const proto::GetE
     const Range dependent = get_dependent_range(range, inode.attributes().size());
     // The holder of a write lease needs no claim, and must not queue behind one that is waiting for that lease.
     if ((claim && claimed.contains(dependent)) ||
-        leadership.write_leases.holds_range(session_id, request.inode_id(), dependent)) {
+        leadership.write_leases.has_range_locked(session_id, request.inode_id(), dependent)) {
       proto::GetExtents::Response response;
       *response.mutable_inode() = leadership.lease_attributes(inode.attributes(), session_id);
       list_extents(leadership.get_state(), inode, range, response);
@@ -208,7 +208,7 @@ bool has_no_writer(const proto::GetAttributes::Response& response) {
 // other, a confirmation after the read proves that no later leader existed at the time of the read.
 template <typename Method>
 Response<Method> read_linearizably(Leadership& leadership, const typename Method::Request& request) {
-  if (!leadership.is_initialized) DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  if (!leadership.is_initialized) DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   auto response = co_await read_state(leadership, request);
   const auto is_session_current = [&] {
     return request.header().lease_term() == leadership.term && leadership.sessions.find(request.header().session_id());
@@ -224,7 +224,7 @@ Response<Method> read_linearizably(Leadership& leadership, const typename Method
       if (response.is_ok()) co_return response;
     }
   }
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   co_return response;
 }
 
@@ -249,7 +249,7 @@ Response<proto::ReadDirectory> handle_request(Leadership& leadership, const prot
 Response<proto::GetExtendedAttributes> handle_request(Leadership& leadership,
                                                       const proto::GetExtendedAttributes::Request& request) {
   const InodeId inode_id = request.inode_id();
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   DCFS_CO_ASSIGN_OR_RETURN(const Claim claim, co_await claim_for_query(leadership, inode_id));
   const KeyValueReader& state = leadership.get_state();
   DCFS_CO_RETURN_IF_ERROR(read_inode(state, inode_id));

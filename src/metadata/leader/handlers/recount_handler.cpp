@@ -34,7 +34,7 @@ Task<Status> recount_shard(Leadership& leadership) {
 }  // namespace
 
 Response<proto::RecountShard> handle_request(Leadership& leadership, const proto::RecountShard::Request& request) {
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   const auto [entry, is_new] = leadership.recounts.try_emplace(request.recount_id());
   const Future<Status> outcome = entry->second;
   if (is_new) {

@@ -19,7 +19,7 @@ constexpr Duration kMaxPauseDuration = timeouts::kRecallProgressTimeout - timeou
 // Only a confirmed leader may say that a session is closed: a deposed one has not seen the newest sessions.
 Task<Result<std::shared_ptr<Session>>> find_session(Leadership& leadership, const proto::RequestHeader& header) {
   if (!leadership.sessions.find(header.session_id())) {
-    DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(header));
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(header));
   }
   if (auto session = leadership.sessions.find(header.session_id())) co_return session;
   co_return make_session_closed_error(header.session_id());
@@ -69,7 +69,7 @@ Task<Status> confirm_renewal(Leadership& leadership, const Session& session,
   const proto::RequestHeader& header = request.header();
   DCFS_CO_RETURN_IF_ERROR(co_await protect_open_inodes(leadership, header.session_id(), request.open_inode_ids()));
   co_await leadership.sessions.wait_for_renewal_batch(session);
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(header));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(header));
   co_return co_await extend_session(leadership, header.session_id(), receipt_time);
 }
 
@@ -168,7 +168,7 @@ Response<proto::OpenSession> handle_request(Leadership& leadership, const proto:
   if (session_id == 0) {
     DCFS_CO_ASSIGN_OR_RETURN(session_id, co_await create_session(leadership, request));
   } else {
-    DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm({}));
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier({}));
   }
   DCFS_CO_RETURN_IF_ERROR(co_await protect_open_inodes(leadership, session_id, request.open_inode_ids()));
   DCFS_CO_RETURN_IF_ERROR(co_await extend_session(leadership, session_id, receipt_time));

@@ -114,7 +114,7 @@ Response<ResolveStripes> handle_request(Leadership& leadership, const ResolveStr
     co_return make_error(ErrorCode::kInvalidArgument, "stripe {} does not belong to shard {}", stripe_id,
                          leadership.shard_id);
   }
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   const int scan_cost = request.is_background() ? cache_one_range(leadership, request) : 0;
   const auto [response, open_range_ids, lookup_count] = resolve_stripes(leadership, request);
   if (request.is_background()) co_await pace_lookups(leadership, scan_cost + lookup_count);
@@ -126,7 +126,7 @@ Response<ResolveStripes> handle_request(Leadership& leadership, const ResolveStr
 }
 
 Response<proto::ListStripes> handle_request(Leadership& leadership, const proto::ListStripes::Request& request) {
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   const int max_count = request.max_entry_count() == 0 ? kMaxStripesPerResponse
                                                        : std::min(request.max_entry_count(), kMaxStripesPerResponse);
   proto::ListStripes::Response response;
@@ -142,7 +142,7 @@ Response<proto::ListStripes> handle_request(Leadership& leadership, const proto:
 
 Response<proto::ListDanglingExtents> handle_request(Leadership& leadership,
                                                     const proto::ListDanglingExtents::Request& request) {
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   const KeyValueReader& state = leadership.get_state();
   proto::ListDanglingExtents::Response response;
   proto::ListDanglingExtents::Cursor& cursor = *response.mutable_next_cursor() = request.cursor();
@@ -175,7 +175,7 @@ Response<proto::ListDanglingExtents> handle_request(Leadership& leadership,
 }
 
 Response<proto::CountStripes> handle_request(Leadership& leadership, const proto::CountStripes::Request& request) {
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   std::map<GroupId, int> filter_indexes;
   for (int index = 0; index < request.filters_size(); ++index)
     filter_indexes[request.filters(index).group_id()] = index;
@@ -199,7 +199,7 @@ Response<proto::CountStripes> handle_request(Leadership& leadership, const proto
 
 Response<proto::GetShardStatistics> handle_request(Leadership& leadership,
                                                    const proto::GetShardStatistics::Request& request) {
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   const proto::ShardRecord shard = read_shard_record(leadership.get_state());
   proto::GetShardStatistics::Response response;
   if (request.expedites_compaction()) {

@@ -16,7 +16,7 @@ namespace dcfs::metadata {
 
 enum class ClaimMode {
   kRead,       // Reads a range. Excludes overlapping kWrite claims.
-  kReadData,   // The same, but for extents and the size, which no transaction changes.
+  kReadData,   // Like kRead, but for extents and the size, which no transaction changes.
   kUpdate,     // A mutation that the log alone orders, so that any number of them share a batch.
   kWrite,      // Leases or changes a range. Excludes overlapping claims that read or write.
   kExclusive,  // Belongs to a prepared transaction. Excludes every other claim but kReadData.

@@ -68,7 +68,7 @@ bool WriteLeaseTable::has_silent_holder(InodeId inode_id) const {
          });
 }
 
-bool WriteLeaseTable::holds_range(SessionId session_id, InodeId inode_id, Range range) const {
+bool WriteLeaseTable::has_range_locked(SessionId session_id, InodeId inode_id, Range range) const {
   const auto file = files_.find(inode_id);
   if (file == files_.end()) return false;
   while (range.begin < range.end) {

@@ -25,7 +25,7 @@ class WriteLeaseTable {
   bool has_silent_holder(InodeId inode_id) const;
   std::set<SessionId> list_holders(InodeId inode_id) const;
   // True if the session's leases cover every byte of `range`.
-  bool holds_range(SessionId session_id, InodeId inode_id, Range range) const;
+  bool has_range_locked(SessionId session_id, InodeId inode_id, Range range) const;
   // True if `recall`, as a release, would free anything.
   bool covers_lease(SessionId session_id, const proto::Recall& recall) const;
   // Returns where the first lease of another session at or after `offset` begins, or kUnboundedEnd.

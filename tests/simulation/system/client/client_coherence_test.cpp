@@ -196,15 +196,15 @@ void check_read(const std::vector<Call>& writes, const Call& read, const std::ve
 }
 
 // Issues a call as two requests with a gap, as the kernel does. `issue(offset, length, CallContinuation)` is awaited.
-Task<> issue_cut_call(uint64_t offset, uint64_t length, uint64_t thread_id, auto issue) {
-  const uint64_t cut = get_random()() % 2 == 0 ? length : 1 + get_random()() % length;
-  co_await issue(offset, cut,
+Task<> issue_split_call(uint64_t offset, uint64_t length, uint64_t thread_id, auto issue) {
+  const uint64_t split = get_random()() % 2 == 0 ? length : 1 + get_random()() % length;
+  co_await issue(offset, split,
                  CallContinuation{.thread_id = thread_id,
-                                  .may_continue = cut < length || get_random()() % 4 == 0,
-                                  .will_continue = cut < length && get_random()() % 2 == 0});
-  if (cut == length) co_return;
+                                  .may_continue = split < length || get_random()() % 4 == 0,
+                                  .will_continue = split < length && get_random()() % 2 == 0});
+  if (split == length) co_return;
   co_await sleep_for(get_random()() % 5000 * 1us);
-  co_await issue(offset + cut, length - cut, CallContinuation{thread_id, false});
+  co_await issue(offset + split, length - split, CallContinuation{thread_id, false});
 }
 
 TEST_P(ClientCoherenceTest, ContendedUnalignedCallsAreFreshAndBlockAtomic) {
@@ -218,7 +218,7 @@ TEST_P(ClientCoherenceTest, ContendedUnalignedCallsAreFreshAndBlockAtomic) {
 
   for (uint64_t thread_id = 1; thread_id <= 2 * kClientCount; ++thread_id) {
     clients_[thread_id % kClientCount].spawn([&, thread_id](FileSystem& files) -> Task<> {
-      fuse::CutCalls& calls = clients_[thread_id % kClientCount].get_cut_calls();
+      fuse::SplitIoTracker& calls = clients_[thread_id % kClientCount].get_split_io_tracker();
       const FileHandle handle = *co_await files.open(inode, kWritable);
       for (int step = 0; step < 150; ++step) {
         co_await sleep_for(draw_length(20000) * 1us);
@@ -229,18 +229,18 @@ TEST_P(ClientCoherenceTest, ContendedUnalignedCallsAreFreshAndBlockAtomic) {
         const std::span bytes(reinterpret_cast<uint8_t*>(cells.data()), cells.size() * kCellSize);
         const bool is_write = draw(2) == 0;
         if (is_write) writes.push_back(call);
-        co_await issue_cut_call(begin * kCellSize, bytes.size(), thread_id,
-                                [&](uint64_t offset, uint64_t length, CallContinuation part) -> Task<> {
-                                  const auto span = bytes.subspan(offset - begin * kCellSize, length);
-                                  if (is_write) {
-                                    const Buffer rest = Buffer::copy_from(bytes.subspan(offset - begin * kCellSize));
-                                    const WriteReply reply =
-                                        co_await send_write_request(calls, inode, handle, offset, rest, length, part);
-                                    EXPECT_EQ(*reply.offset, offset);
-                                  } else {
-                                    copy_chain(*co_await calls.read(handle, offset, length, part), span);
-                                  }
-                                });
+        co_await issue_split_call(begin * kCellSize, bytes.size(), thread_id,
+                                  [&](uint64_t offset, uint64_t length, CallContinuation part) -> Task<> {
+                                    const auto span = bytes.subspan(offset - begin * kCellSize, length);
+                                    if (is_write) {
+                                      const Buffer rest = Buffer::copy_from(bytes.subspan(offset - begin * kCellSize));
+                                      const WriteReply reply =
+                                          co_await send_write_request(calls, inode, handle, offset, rest, length, part);
+                                      EXPECT_EQ(*reply.offset, offset);
+                                    } else {
+                                      copy_chain(*co_await calls.read(handle, offset, length, part), span);
+                                    }
+                                  });
         if (is_write) {
           writes[index].end_time = simulator_.get_time();
         } else {
@@ -260,7 +260,7 @@ TEST_P(ClientCoherenceTest, HeldReadsDoNotDeadlockWithTruncations) {
   Duration longest_read{};
   for (uint64_t thread_id = 1; thread_id <= 2 * kClientCount; ++thread_id) {
     clients_[thread_id % kClientCount].spawn([&, thread_id](FileSystem& files) -> Task<> {
-      fuse::CutCalls& calls = clients_[thread_id % kClientCount].get_cut_calls();
+      fuse::SplitIoTracker& calls = clients_[thread_id % kClientCount].get_split_io_tracker();
       const FileHandle handle = *co_await files.open(inode, kWritable);
       proto::SetAttributes::Request truncation;
       truncation.set_inode_id(inode);
@@ -282,15 +282,15 @@ TEST_P(ClientCoherenceTest, ConcurrentAppendsAreAtomic) {
   std::map<uint64_t, std::string> records;  // By offset.
   for (uint64_t thread_id = 1; thread_id <= 2 * kClientCount; ++thread_id) {
     clients_[thread_id % kClientCount].spawn([&, thread_id](FileSystem& files) -> Task<> {
-      fuse::CutCalls& calls = clients_[thread_id % kClientCount].get_cut_calls();
+      fuse::SplitIoTracker& calls = clients_[thread_id % kClientCount].get_split_io_tracker();
       const FileHandle handle = *co_await files.open(inode, kAppending);
       for (int step = 0; step < 80; ++step) {
         const Buffer record = make_test_data(draw_length(200 * kKiB), thread_id * 1000 + step);
-        const uint64_t cut = 1 + draw(record.size());
+        const uint64_t split = 1 + draw(record.size());
         const uint64_t offset =
-            *co_await calls.write(handle, 0, record.slice(0, cut), {thread_id, cut < record.size()});
+            *co_await calls.write(handle, 0, record.slice(0, split), {thread_id, split < record.size()});
         co_await sleep_for(draw(5000) * 1us);
-        EXPECT_TRUE((co_await calls.write(handle, 0, record.slice(cut, record.size() - cut), {thread_id})).is_ok());
+        EXPECT_TRUE((co_await calls.write(handle, 0, record.slice(split, record.size() - split), {thread_id})).is_ok());
         EXPECT_TRUE(records.emplace(offset, record.get_string_view()).second);
         EXPECT_GE((co_await files.get_attributes(inode))->size(), offset + record.size());
       }
@@ -343,7 +343,7 @@ TEST_P(ClientCoherenceTest, ReadersNeverMissAFileThatIsReplacedByRename) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ClientCoherenceTest, testing::Range<uint64_t>(1, 5));
 
-TEST(StalledReadTest, ACutReadKeepsItsBlockAlthoughItsExtentsArriveAfterTheHoldTimedOut) {
+TEST(StalledReadTest, ASplitReadKeepsItsBlockAlthoughItsExtentsArriveAfterTheRangeLockTimedOut) {
   constexpr uint64_t kCutOffset = 1000;
   constexpr uint64_t kThreadId = 7;
   SimulatedCluster cluster(make_small_stripe_options(1));
@@ -363,7 +363,7 @@ TEST(StalledReadTest, ACutReadKeepsItsBlockAlthoughItsExtentsArriveAfterTheHoldT
       const CallContinuation call{.thread_id = kThreadId, .may_continue = true, .get_thread_status = [](uint64_t) {
                                     return ThreadStatus{ThreadStatus::State::kRunnable};
                                   }};
-      EXPECT_TRUE((co_await reader.get_cut_calls().read(handle, 0, kCutOffset, call)).is_ok());
+      EXPECT_TRUE((co_await reader.get_split_io_tracker().read(handle, 0, kCutOffset, call)).is_ok());
     });
     simulator.run_for(step * 700us);
     if (reader.is_idle()) continue;

@@ -1,4 +1,4 @@
-// A client whose link is slow, lossy or partly cut.
+// A client whose link is slow, lossy or partly split.
 #include "simulation/system/support/test_client.h"
 
 namespace dcfs {
@@ -34,7 +34,7 @@ TEST_F(ImpairedClientTest, AClientWithARoundTripOfOverASecondFindsANewLeader) {
   EXPECT_TRUE(status.is_ok()) << status.to_string();
 }
 
-// The read ends inside a block, and may be a part of a larger call, so it holds that block while it waits.
+// The read ends inside a block, and may be a part of a larger call, so it locks that block while it waits.
 TEST_F(ImpairedClientTest, ASlowReadCostsItsClientNoLeaseInAFailover) {
   const std::string data = make_test_string(500'000, 1);
   const FileHandle write_handle = other_.open(inode_, kWritable);
@@ -47,7 +47,7 @@ TEST_F(ImpairedClientTest, ASlowReadCostsItsClientNoLeaseInAFailover) {
   ASSERT_TRUE(impaired_.write(log.handle, 0, "record").is_ok());
   impaired_.spawn([&](FileSystem&) -> Task<> {
     const CallContinuation call{.thread_id = 1, .may_continue = true};
-    const Result<BufferChain> result = co_await impaired_.get_cut_calls().read(read_handle, 0, 400'000, call);
+    const Result<BufferChain> result = co_await impaired_.get_split_io_tracker().read(read_handle, 0, 400'000, call);
     EXPECT_TRUE(result.is_ok() && flatten_chain(*result).get_string_view() == data.substr(0, 400'000));
   });
   simulator_.run_for(10ms);

@@ -311,7 +311,7 @@ TEST_F(KernelCacheTest, ACallOfSeveralRequestsAnnouncesItsSizeOnceWhetherItRetur
   EXPECT_EQ(mount.cached_size, size);
 
   write_block(kContinuingPart);
-  writer_.get_client().process->run_function([&] { writer_.get_cut_calls().end_call(inode_, /*thread_id=*/1); });
+  writer_.get_client().process->run_function([&] { writer_.get_split_io_tracker().end_call(inode_, /*thread_id=*/1); });
   EXPECT_TRUE(simulator_.run_until([&] { return mount.cached_size == size; }, 1s));
   EXPECT_TRUE(writer_.sync(file_.handle).is_ok());
 }

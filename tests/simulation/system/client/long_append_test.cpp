@@ -14,7 +14,7 @@ class LongAppendTest : public testing::Test {
       for (uint64_t index = 0; index < kPartCount; ++index) {
         const bool will_continue = index + 1 < kPartCount;
         const CallContinuation call{.thread_id = 1, .may_continue = will_continue, .will_continue = will_continue};
-        EXPECT_TRUE((co_await writer_.get_cut_calls().write(file_.handle, index * kMiB, part_, call)).is_ok());
+        EXPECT_TRUE((co_await writer_.get_split_io_tracker().write(file_.handle, index * kMiB, part_, call)).is_ok());
       }
       EXPECT_TRUE((co_await files.close(file_.handle)).is_ok());
     });

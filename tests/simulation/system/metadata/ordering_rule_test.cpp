@@ -109,7 +109,7 @@ TEST_P(OrderingRuleTest, RestartOfEveryServerDuringARebuildLosesNoPiece) {
   cluster.expect_full_redundancy();
 }
 
-// A new leader of the manager knows nothing yet about the replicas, which must not pass for good news.
+// A new leader of the manager knows nothing yet about the replicas, which must not count as healthy.
 TEST_P(OrderingRuleTest, RestartedServersCountOnlyOnceTheirReplicasAreBack) {
   cluster.write_files(4, 64 * kKiB);
   for (int round = 0; round < 4; ++round) {

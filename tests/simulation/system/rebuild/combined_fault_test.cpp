@@ -43,7 +43,7 @@ Duration measure_writes(ClusterWithFiles& cluster, TestClient& client, Duration 
   return max_latency;
 }
 
-TEST_P(CombinedFaultTest, ServersFindTheManagerAfterAPowerCutWithoutItsFoundingServers) {
+TEST_P(CombinedFaultTest, ServersFindTheManagerAfterAPowerCutWithoutItsInitialServers) {
   ClusterWithFiles cluster(make_options(14, "0s"));
   cluster.write_files(1, 100 * kKiB);
   lose_first_servers(cluster, 8);

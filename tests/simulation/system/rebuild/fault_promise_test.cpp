@@ -259,7 +259,7 @@ TEST(SlowDriveTest, WritesAvoidItAlthoughEveryWritableGroupHasIt) {
   cluster.expect_readable_files();
 }
 
-TEST(CutCallTest, AReadThatIsCutInTheLastBlockDoesNotSeeTheFileGrow) {
+TEST(SplitCallTest, AReadThatIsCutInTheLastBlockDoesNotSeeTheFileGrow) {
   ClusterWithFiles cluster(make_options(5, "60s"));
   TestClient client(cluster);
   for (const size_t cut_offset : {kBlockSize + 100, kBlockSize + 200}) {
@@ -278,7 +278,7 @@ TEST(CutCallTest, AReadThatIsCutInTheLastBlockDoesNotSeeTheFileGrow) {
   }
 }
 
-TEST(CutCallTest, ASynchronousWriteShowsNoHalfBlock) {
+TEST(SplitCallTest, ASynchronousWriteShowsNoHalfBlock) {
   ClusterWithFiles cluster(make_options(12, "60s"));
   cluster.get_simulator().set_network_delay(5ms, 10ms);
   TestClient writer(cluster);

@@ -146,7 +146,7 @@ TEST_P(UnreachableServerTest, TwoServersThatReachNoDataPortMarkNoOtherDown) {
 }
 
 // The handshake with a listener that is no server of this cluster fails with kPermissionDenied.
-TEST_P(UnreachableServerTest, AStrangerAtADeadLeadersAddressIsNotTakenForIt) {
+TEST_P(UnreachableServerTest, RejectsForeignClusterListenerAtLeaderAddress) {
   for (const RaftGroupId raft_group : {kManagerRaftGroup, kRootShard}) {
     SimulatedServer& server = cluster.get_server(cluster.find_leader(raft_group));
     cluster.crash_server(server.record.id());

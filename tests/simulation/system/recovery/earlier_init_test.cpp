@@ -152,12 +152,12 @@ TEST_F(EarlierInitTest, ItsReplicaOfTheManagerIsNoSourceAlthoughItsServerHasJoin
 void create_sequential_replicas(SimulatedCluster& cluster, SimulatedClient& client) {
   proto::CreateReplica::Request request;
   for (ServerId id = 0; id < 5; ++id) {
-    proto::RaftMember& member = *request.add_founding_members();
+    proto::RaftMember& member = *request.add_initial_members();
     member.set_server_id(id);
     member.set_replica_id(id + 1);
     member.set_address(cluster.get_server(id).record.address());
   }
-  for (const proto::RaftMember& member : request.founding_members()) {
+  for (const proto::RaftMember& member : request.initial_members()) {
     request.set_replica_id(member.replica_id());
     const auto create = [&] { return client.endpoint->call<proto::CreateReplica>(member.address(), request); };
     ASSERT_TRUE(cluster.run(client, create).is_ok());

@@ -3,7 +3,7 @@
 namespace dcfs {
 namespace {
 
-// Servers 3 and 4 are lost and replaced, and later the other founders. After a power cut they return
+// Servers 3 and 4 are lost and replaced, and later the other initial members. After a power cut they return
 // first, beside server 2 with its store from the time of their loss, and the three are a quorum of that membership.
 TEST(ObsoleteMembershipTest, ThreeOldStoresElectNoSecondLeader) {
   ClusterWithFiles cluster(

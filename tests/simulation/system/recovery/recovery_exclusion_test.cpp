@@ -1,4 +1,4 @@
-// A recovery replaces no group that works, whether another recovery has founded it or it never lost its quorum.
+// A recovery replaces no group that works, whether another recovery has bootstrapped it or it never lost its quorum.
 #include <gmock/gmock.h>
 
 #include "admin/recovery/recovery_lock.h"
@@ -102,7 +102,7 @@ TEST(RecoveryLockTest, AWaitingCommandKeepsNoLockThatTheRunningOneNeeds) {
   EXPECT_THAT(errors, testing::ElementsAre("", "", "", ""));
 }
 
-TEST_P(ConcurrentRecoveryTest, ACommandThatWasSuspendedReplacesNothingThatAnotherHasFounded) {
+TEST_P(ConcurrentRecoveryTest, ACommandThatWasSuspendedReplacesNothingThatAnotherHasBootstrapped) {
   const BackgroundRecovery suspended(fixture, kAscending);
   ASSERT_TRUE(simulator.run_until([&] { return !suspended.output.empty(); }, 1min));
   fixture.run_for(GetParam() * 8ms);

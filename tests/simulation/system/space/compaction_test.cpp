@@ -117,7 +117,7 @@ TEST_F(CompactionTest, EfficientFilesAreNeverRewritten) {
   EXPECT_EQ(get_maintenance_written_bytes(), 0);
 }
 
-// The stripes straddle the segments, so a rewrite that cut them would spread through the whole file.
+// The stripes straddle the segments, so a rewrite that split them would spread through the whole file.
 TEST_F(CompactionTest, ARewriteDoesNotSpreadToOtherSegments) {
   create_file("file", 7 * kMiB);
   write_and_sync("file", 7 * kMiB, 40 * kMiB);

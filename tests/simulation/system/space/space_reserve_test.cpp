@@ -24,10 +24,10 @@ TEST_P(SmallSurvivorTest, AFullClusterIsRestripedAtTheWidthOfItsBudget) {
 INSTANTIATE_TEST_SUITE_P(ServerCounts, SmallSurvivorTest,
                          testing::Combine(testing::Values(7, 8), testing::Values(1, 2)));
 
-// The parameter is the seed. With 3, a destination has room for the mean slot of a group but not for the lost one.
+// The parameter is the seed. With 3, a destination has space for the mean slot of a group but not for the lost one.
 class UnbalancedGrowthTest : public testing::TestWithParam<uint64_t> {};
 
-TEST_P(UnbalancedGrowthTest, SlotsMoveToMakeRoomForARebuildAlthoughRebalancingIsOff) {
+TEST_P(UnbalancedGrowthTest, SlotsMoveToMakeSpaceForARebuildAlthoughRebalancingIsOff) {
   SpaceBudgetFixture fixture({.seed = GetParam(), .drive_size = kDriveSize, .settings = {{"rebalance.mode", "off"}}});
   fixture.fill_to_fraction(0.95);
   for (int count = 0; count < 4; ++count) fixture.cluster.add_server();

@@ -79,7 +79,7 @@ SimulatedClient& SimulatedCluster::add_unconnected_client(Role role) {
   SimulatedClient& client = create_client(role);
   client.process->run_function([&] {
     client.file_system = std::make_unique<FileSystem>(*client.cluster, kSimulatedClientOptions);
-    client.cut_calls = std::make_unique<fuse::CutCalls>(*client.file_system);
+    client.split_io_tracker = std::make_unique<fuse::SplitIoTracker>(*client.file_system);
   });
   return client;
 }
@@ -94,7 +94,7 @@ SimulatedClient& SimulatedCluster::add_client(FileSystemOptions options) {
   SimulatedClient& client = add_rpc_client(Role::kClient);
   client.process->run_function([&] {
     client.file_system = std::make_unique<FileSystem>(*client.cluster, options);
-    client.cut_calls = std::make_unique<fuse::CutCalls>(*client.file_system);
+    client.split_io_tracker = std::make_unique<fuse::SplitIoTracker>(*client.file_system);
   });
   require_ok(run(client, [&] { return client.file_system->connect(1min); }));
   return client;
@@ -103,7 +103,7 @@ SimulatedClient& SimulatedCluster::add_client(FileSystemOptions options) {
 void SimulatedCluster::crash_client(SimulatedClient& client) {
   client.process->run_function([&] {
     client.scope.reset();
-    client.cut_calls.reset();
+    client.split_io_tracker.reset();
     client.file_system.reset();
     client.cluster.reset();
     client.endpoint.reset();

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/file_system.h"
-#include "fuse/coherence/cut_calls.h"
+#include "fuse/coherence/split_io_tracker.h"
 #include "server/control_services.h"
 #include "server/data_services.h"
 #include "simulation/simulated_drive.h"
@@ -74,9 +74,9 @@ struct SimulatedClient {
   std::unique_ptr<Transport> transport;
   std::unique_ptr<RpcEndpoint> endpoint;
   std::unique_ptr<ClusterClient> cluster;
-  std::unique_ptr<FileSystem> file_system;    // Null for a client from add_rpc_client.
-  std::unique_ptr<fuse::CutCalls> cut_calls;  // Likewise.
-  std::unique_ptr<TaskScope> scope;           // For a test's background tasks. A crash cancels them.
+  std::unique_ptr<FileSystem> file_system;                 // Null for a client from add_rpc_client.
+  std::unique_ptr<fuse::SplitIoTracker> split_io_tracker;  // Likewise.
+  std::unique_ptr<TaskScope> scope;                        // For a test's background tasks. A crash cancels them.
 };
 
 // A whole cluster in one thread, on simulated time. The constructor returns once it accepts writes.

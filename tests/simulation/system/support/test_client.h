@@ -30,7 +30,7 @@ class TestClient {
 
   SimulatedClient& get_client() { return *client_; }
   FileSystem& get_file_system() { return *client_->file_system; }
-  fuse::CutCalls& get_cut_calls() { return *client_->cut_calls; }
+  fuse::SplitIoTracker& get_split_io_tracker() { return *client_->split_io_tracker; }
 
   // Runs the Task that `function(FileSystem&)` returns, to its end or in the background.
   auto run(auto function) {
@@ -56,18 +56,19 @@ class TestClient {
     return run([&](FileSystem& files) {
       const Buffer buffer = Buffer::copy_from(data);
       return call.thread_id == 0 ? files.write(handle, offset, buffer)
-                                 : get_cut_calls().write(handle, offset, buffer, call);
+                                 : get_split_io_tracker().write(handle, offset, buffer, call);
     });
   }
   std::string read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call = {}) {
-    const BufferChain data = *run([&](FileSystem&) { return get_cut_calls().read(handle, offset, length, call); });
+    const BufferChain data =
+        *run([&](FileSystem&) { return get_split_io_tracker().read(handle, offset, length, call); });
     return std::string(flatten_chain(data).get_string_view());
   }
   Status sync(FileHandle handle) {
     return run([&](FileSystem& files) { return files.sync(handle); });
   }
   Status close(FileHandle handle) {
-    return run([&](FileSystem&) { return get_cut_calls().close(handle); });
+    return run([&](FileSystem&) { return get_split_io_tracker().close(handle); });
   }
   Result<proto::Attributes> lookup(const std::string& name, InodeId directory = kRootInode) {
     return run([&](FileSystem& files) { return files.lookup(directory, name); });

@@ -22,7 +22,7 @@ CallContinuation set_thread_state(CallContinuation call) {
 WriteReply write_range(TestClient& client, const CreatedFile& file, std::string_view data, Range range,
                        CallContinuation call) {
   return client.run([&](FileSystem&) {
-    return send_write_request(client.get_cut_calls(), file.attributes.inode_id(), file.handle, range.begin,
+    return send_write_request(client.get_split_io_tracker(), file.attributes.inode_id(), file.handle, range.begin,
                               Buffer::copy_from(data.substr(range.begin)), range.get_length(), call);
   });
 }
@@ -40,13 +40,14 @@ class DelayedCallTest : public testing::Test {
   // Returns the count of the reply.
   uint64_t write_head_with_next_bytes(CallContinuation call, const Result<Buffer>& next_bytes) {
     return client_.run([&](FileSystem&) -> Task<uint64_t> {
-      fuse::CutCalls& calls = client_.get_cut_calls();
-      fuse::CutCalls::Arrival arrival(calls, file_.attributes.inode_id(), call.thread_id, {0, kCutOffset}, true);
-      arrival.set_next_bytes_reader([&](uint64_t) -> Task<Result<Buffer>> { co_return next_bytes; });
+      fuse::SplitIoTracker& calls = client_.get_split_io_tracker();
+      fuse::SplitIoTracker::InFlightRequest in_flight_request(calls, file_.attributes.inode_id(), call.thread_id,
+                                                              {0, kCutOffset}, true);
+      in_flight_request.set_next_bytes_reader([&](uint64_t) -> Task<Result<Buffer>> { co_return next_bytes; });
       const Buffer head = Buffer::copy_from(new_data_.substr(0, kCutOffset));
-      co_return (co_await calls.write(file_.handle, 0, head, call, {}, &arrival)).is_ok()
+      co_return (co_await calls.write(file_.handle, 0, head, call, {}, &in_flight_request)).is_ok()
           ? kCutOffset
-          : arrival.get_written_length();
+          : in_flight_request.get_written_length();
     });
   }
   Status write_tail() {
@@ -68,11 +69,12 @@ class DelayedCallTest : public testing::Test {
   // Starts one request of an asynchronous call, which arrives now and is served after `delay`.
   void start_read_part(Range range, Duration delay, std::string& result) {
     client_.spawn([this, range, delay, &result](FileSystem&) -> Task<> {
-      fuse::CutCalls& calls = client_.get_cut_calls();
-      fuse::CutCalls::Arrival arrival(calls, file_.attributes.inode_id(), kUncertainPart.thread_id, range, false);
+      fuse::SplitIoTracker& calls = client_.get_split_io_tracker();
+      fuse::SplitIoTracker::InFlightRequest in_flight_request(calls, file_.attributes.inode_id(),
+                                                              kUncertainPart.thread_id, range, false);
       co_await sleep_for(delay);
       const BufferChain data =
-          *co_await calls.read(file_.handle, range.begin, range.get_length(), kUncertainPart, &arrival);
+          *co_await calls.read(file_.handle, range.begin, range.get_length(), kUncertainPart, &in_flight_request);
       result = flatten_chain(data).get_string_view();
     });
   }
@@ -88,7 +90,7 @@ class DelayedCallTest : public testing::Test {
   std::string other_result_;
 };
 
-TEST(CutWriteTest, TheCutBlockHasSpaceIfTheClusterFillsBetweenTwoRequests) {
+TEST(SplitWriteTest, TheSplitBlockHasSpaceIfTheClusterFillsBetweenTwoRequests) {
   SimulatedCluster cluster({.server_count = 5, .drive_size = 64 * kMiB});
   TestClient client(cluster);
   const CreatedFile file = client.create("file");
@@ -105,7 +107,7 @@ TEST(CutWriteTest, TheCutBlockHasSpaceIfTheClusterFillsBetweenTwoRequests) {
   EXPECT_EQ(client.read(file.handle, 0, kMiB), data.substr(0, kCutOffset + reply.length));
 }
 
-// The cluster has room for a few blocks, but not for a request of kRefusedLength.
+// The cluster has space for a few blocks, but not for a request of kRefusedLength.
 class RefusedPartTest : public testing::Test {
  protected:
   static constexpr uint64_t kRefusedLength = 16 * kMiB;
@@ -126,12 +128,14 @@ class RefusedPartTest : public testing::Test {
       for (size_t index = 0; index < results.size(); ++index) {
         requests.spawn([&, index]() -> Task<> {
           const Range range{offsets[index], offsets[index + 1]};
-          fuse::CutCalls& calls = client_.get_cut_calls();
-          fuse::CutCalls::Arrival arrival(calls, file_.attributes.inode_id(), call.thread_id, range, true);
+          fuse::SplitIoTracker& calls = client_.get_split_io_tracker();
+          fuse::SplitIoTracker::InFlightRequest in_flight_request(calls, file_.attributes.inode_id(), call.thread_id,
+                                                                  range, true);
           co_await sleep_for(1ms);
-          const Result<uint64_t> result = co_await calls.write(
-              file_.handle, range.begin, Buffer::copy_from(std::string(range.get_length(), 'n')), call, {}, &arrival);
-          results[index] = {result.get_code(), arrival.get_written_length()};
+          const Result<uint64_t> result =
+              co_await calls.write(file_.handle, range.begin, Buffer::copy_from(std::string(range.get_length(), 'n')),
+                                   call, {}, &in_flight_request);
+          results[index] = {result.get_code(), in_flight_request.get_written_length()};
         });
       }
       co_await requests.join();
@@ -222,8 +226,8 @@ TEST_F(DelayedCallTest, AStalledAppendContinuesOnlyIfNoOtherClientHasAppended) {
 TEST_F(DelayedCallTest, AWriteThatMustStartAtTheEndSeesTheBufferedWritesOfAnotherClient) {
   const auto write_at_end = [this](uint64_t offset) {
     return client_.run([&](FileSystem&) {
-      return client_.get_cut_calls().write(file_.handle, offset, Buffer::copy_from(new_data_), kLastPart,
-                                           {.must_start_at_end = true});
+      return client_.get_split_io_tracker().write(file_.handle, offset, Buffer::copy_from(new_data_), kLastPart,
+                                                  {.must_start_at_end = true});
     });
   };
   ASSERT_TRUE(other_client_.write(other_handle_, kFileSize, old_data_).is_ok());
@@ -240,8 +244,9 @@ class PossibleAppendTest : public DelayedCallTest {
   Status write_at_old_size(uint64_t length) {
     return client_
         .run([&](FileSystem&) {
-          return client_.get_cut_calls().write(file_.handle, kFileSize, Buffer::copy_from(std::string(length, 'a')),
-                                               kLastPart, {.must_start_at_end = true, .offset_epoch = epoch_});
+          return client_.get_split_io_tracker().write(file_.handle, kFileSize,
+                                                      Buffer::copy_from(std::string(length, 'a')), kLastPart,
+                                                      {.must_start_at_end = true, .offset_epoch = epoch_});
         })
         .get_status();
   }
@@ -279,7 +284,7 @@ TEST_F(PossibleAppendTest, FillsNoHoleAfterAnExpiryOfTheSession) {
   EXPECT_TRUE(client_.write(file_.handle, kFileSize, "a").is_ok());
 }
 
-TEST_F(DelayedCallTest, AContinuingReadKeepsItsCutBlockAndTheEndOfTheFile) {
+TEST_F(DelayedCallTest, AContinuingReadKeepsItsSplitBlockAndTheEndOfTheFile) {
   constexpr uint64_t kSize = kFileSize + 200;
   ASSERT_TRUE(client_.write(file_.handle, kFileSize, std::string(200, 'o')).is_ok());
   std::string data = client_.read(file_.handle, 0, kFileSize + 100, kContinuingPart);
@@ -291,12 +296,12 @@ TEST_F(DelayedCallTest, AContinuingReadKeepsItsCutBlockAndTheEndOfTheFile) {
   EXPECT_EQ(client_.read(file_.handle, kSize, 1, kLastPart), "n");
 }
 
-TEST_F(DelayedCallTest, AReadWhoseHoldExpiredDuringALongFetchIsNotTorn) {
+TEST_F(DelayedCallTest, AReadWhoseRangeLockExpiredDuringALongFetchIsNotTorn) {
   const FileHandle handle = client_.open(file_.attributes.inode_id(), {.is_direct = true});
   std::string data;
   cluster_.set_drives_reachable(client_.get_client(), false);
   client_.spawn([&](FileSystem&) -> Task<> {
-    fuse::CutCalls& calls = *client_.get_client().cut_calls;
+    fuse::SplitIoTracker& calls = *client_.get_client().split_io_tracker;
     data = flatten_chain(
                *co_await calls.read(handle, 0, kCutOffset, {.thread_id = kLastPart.thread_id, .may_continue = true}))
                .get_string_view();
@@ -315,9 +320,9 @@ TEST_F(DelayedCallTest, AReadWhoseHoldExpiredDuringALongFetchIsNotTorn) {
   EXPECT_EQ(data[kCutOffset - 1], data[kCutOffset]);
 }
 
-TEST_F(DelayedCallTest, AHoldLastsWhileTheMountInspectsTheNextRequest) {
+TEST_F(DelayedCallTest, ARangeLockLastsWhileTheMountInspectsTheNextRequest) {
   client_.spawn([&](FileSystem&) -> Task<> {
-    fuse::CutCalls& calls = client_.get_cut_calls();
+    fuse::SplitIoTracker& calls = client_.get_split_io_tracker();
     const CallContinuation call{.thread_id = kLastPart.thread_id, .may_continue = true};
     const Buffer head = flatten_chain(*co_await calls.read(file_.handle, 0, kCutOffset, call));
     const auto pending_request = calls.record_pending_request(file_.attributes.inode_id(), call.thread_id);
@@ -330,7 +335,7 @@ TEST_F(DelayedCallTest, AHoldLastsWhileTheMountInspectsTheNextRequest) {
   EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 10s));
 }
 
-TEST_F(DelayedCallTest, AnotherCallOfTheThreadEndsNoCutThatAQueuedPartNeeds) {
+TEST_F(DelayedCallTest, AnotherCallOfTheThreadEndsNoSplitThatAQueuedPartNeeds) {
   std::array<std::string, 3> parts;
   start_read_part({0, kCutOffset}, 1ms, parts[0]);
   start_read_part({kCutOffset, kFileSize}, 1s, parts[1]);
@@ -354,14 +359,14 @@ TEST_F(DelayedCallTest, AQueuedPartGetsTheRestOfItsBlockAlthoughTheLeaseHasLapse
   EXPECT_EQ(parts[0] + parts[1], old_data_);
 }
 
-TEST_F(DelayedCallTest, AReadWhoseCutBlockHasChangedAfterTheLossOfItsLeaseFails) {
+TEST_F(DelayedCallTest, AReadWhoseSplitBlockHasChangedAfterTheLossOfItsLeaseFails) {
   const CallContinuation call = set_thread_state<ThreadStatus::State::kRunnable>(kUncertainPart);
   ASSERT_EQ(client_.read(file_.handle, 0, kCutOffset, call), old_data_.substr(0, kCutOffset));
   client_.get_client().process->pause();
   ASSERT_TRUE(other_client_.write(other_handle_, 0, new_data_).is_ok());
   client_.get_client().process->resume();
   const auto read_tail = [&](FileSystem&) {
-    return client_.get_cut_calls().read(file_.handle, kCutOffset, 1, kLastPart);
+    return client_.get_split_io_tracker().read(file_.handle, kCutOffset, 1, kLastPart);
   };
   EXPECT_EQ(client_.run(read_tail).get_code(), ErrorCode::kIoError);
   EXPECT_EQ(client_.read(file_.handle, kCutOffset, 1, kLastPart), "n");
@@ -384,19 +389,19 @@ TEST_F(DelayedCallTest, AStopBetweenTwoPartsLosesNoAcknowledgedByte) {
   ASSERT_TRUE(write_head(kContinuingPart).is_ok());
   ASSERT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
   const Status status = client_.run([&](FileSystem& files) -> Task<Status> {
-    co_await client_.get_cut_calls().complete_all_writes();
+    co_await client_.get_split_io_tracker().complete_all_writes();
     co_return co_await files.sync(file_.handle);
   });
   EXPECT_TRUE(status.is_ok());
   EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
 }
 
-TEST_F(DelayedCallTest, ASlowReadKeepsAHoldThatNothingWaitsFor) {
+TEST_F(DelayedCallTest, ASlowReadKeepsARangeLockThatNothingWaitsFor) {
   const FileHandle handle = client_.open(file_.attributes.inode_id(), {.is_direct = true});
   for (ServerId id = 0; id < cluster_.get_server_count(); ++id) cluster_.get_server(id).drives[0]->set_extra_delay(6s);
   client_.spawn([&](FileSystem&) -> Task<> {
     const CallContinuation call{.thread_id = kLastPart.thread_id, .may_continue = true};
-    EXPECT_TRUE((co_await client_.get_client().cut_calls->read(handle, 0, kCutOffset, call)).is_ok());
+    EXPECT_TRUE((co_await client_.get_client().split_io_tracker->read(handle, 0, kCutOffset, call)).is_ok());
   });
   EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 15s));
 }
@@ -404,7 +409,7 @@ TEST_F(DelayedCallTest, ASlowReadKeepsAHoldThatNothingWaitsFor) {
 TEST_F(DelayedCallTest, AnAbortedWriteLeavesWholeBlocksAndLosesNoAcknowledgedByte) {
   ASSERT_TRUE(write_head(kContinuingPart).is_ok());
   const Status status = client_.run([&](FileSystem& files) {
-    client_.get_cut_calls().end_call(file_.attributes.inode_id(), kContinuingPart.thread_id);
+    client_.get_split_io_tracker().end_call(file_.attributes.inode_id(), kContinuingPart.thread_id);
     return files.sync(file_.handle);
   });
   EXPECT_TRUE(status.is_ok());
@@ -420,7 +425,7 @@ TEST_F(DelayedCallTest, TheAppendOfAKilledThreadKeepsTheSizeThatItHasReached) {
   EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kFileSize), old_data_ + head);
 }
 
-TEST_F(DelayedCallTest, AHoldLastsWhileItsThreadIsDescheduled) {
+TEST_F(DelayedCallTest, ARangeLockLastsWhileItsThreadIsDescheduled) {
   ASSERT_TRUE(write_head(set_thread_state<ThreadStatus::State::kRunnable>(kUncertainPart)).is_ok());
   start_other_read();
   cluster_.get_simulator().run_for(8s);
@@ -429,7 +434,7 @@ TEST_F(DelayedCallTest, AHoldLastsWhileItsThreadIsDescheduled) {
   EXPECT_EQ(other_result_, new_data_);
 }
 
-TEST_F(DelayedCallTest, AHeldBlockIsCompletedWhileAWriteThatWaitsForItHasAllMemory) {
+TEST_F(DelayedCallTest, ALockedBlockIsCompletedWhileAWriteThatWaitsForItHasAllMemory) {
   ASSERT_TRUE(write_head(set_thread_state<ThreadStatus::State::kRunnable>(kUncertainPart)).is_ok());
   const std::string large_data = make_test_string(32 * kMiB, 3);
   client_.spawn([&](FileSystem& files) -> Task<> {
@@ -470,7 +475,8 @@ TEST_F(DelayedCallTest, AnUninspectedAppendContinuesWhileAWriteThatWaitsForItNee
   bool is_appended = false;
   client_.spawn([&](FileSystem&) -> Task<> {
     const Buffer rest = Buffer::copy_from(new_data_.substr(kCutOffset));
-    is_appended = (co_await client_.get_cut_calls().write(appender, kFileSize + kCutOffset, rest, kLastPart)).is_ok();
+    is_appended =
+        (co_await client_.get_split_io_tracker().write(appender, kFileSize + kCutOffset, rest, kLastPart)).is_ok();
   });
   cluster_.get_simulator().run_for(10s);
   EXPECT_TRUE(is_appended);
@@ -478,7 +484,7 @@ TEST_F(DelayedCallTest, AnUninspectedAppendContinuesWhileAWriteThatWaitsForItNee
   EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kFileSize), old_data_ + new_data_);
 }
 
-TEST_F(DelayedCallTest, AHoldEndsOnceItsThreadComputes) {
+TEST_F(DelayedCallTest, ARangeLockEndsOnceItsThreadComputes) {
   CallContinuation call = kUncertainPart;
   call.get_thread_status = [](uint64_t) {
     return ThreadStatus{ThreadStatus::State::kRunnable, get_time().time_since_epoch()};
@@ -489,7 +495,7 @@ TEST_F(DelayedCallTest, AHoldEndsOnceItsThreadComputes) {
   EXPECT_EQ(other_result_, new_data_.substr(0, kCutOffset) + old_data_.substr(kCutOffset));
 }
 
-TEST_F(DelayedCallTest, AHoldLastsWhileASynchronousRequestWaitsForSlowDrives) {
+TEST_F(DelayedCallTest, ARangeLockLastsWhileASynchronousRequestWaitsForSlowDrives) {
   const auto delay_drives = [this](Duration delay) {
     for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
       for (const auto& drive : cluster_.get_server(id).drives) drive->set_extra_delay(delay);
@@ -498,7 +504,7 @@ TEST_F(DelayedCallTest, AHoldLastsWhileASynchronousRequestWaitsForSlowDrives) {
   delay_drives(7s);
   client_.spawn([&](FileSystem&) -> Task<> {
     const TimePoint start_time = get_time();
-    fuse::CutCalls& calls = client_.get_cut_calls();
+    fuse::SplitIoTracker& calls = client_.get_split_io_tracker();
     const Buffer data = Buffer::copy_from(new_data_);
     EXPECT_TRUE(
         (co_await calls.write(file_.handle, 0, data.slice(0, kCutOffset), kUncertainPart, {.is_synchronous = true}))

@@ -1,4 +1,4 @@
-"""Block atomicity of system calls that the kernel cuts, with the calling thread stalled between two requests."""
+"""Block atomicity of system calls that the kernel splits, with the calling thread stalled between two requests."""
 
 import concurrent.futures
 import contextlib

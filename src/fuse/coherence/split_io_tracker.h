@@ -12,24 +12,24 @@
 
 namespace dcfs::fuse {
 
-// Keeps blocks atomic, and the parts of an append adjacent, when the kernel cuts a system call into requests.
+// Keeps blocks atomic, and the parts of an append adjacent, when the kernel splits a system call into requests.
 //
 // A write that is known to continue, or that has the maximum length, is acknowledged only in whole blocks: it takes the
 // rest of its last block from the caller's memory or from the next request, or else returns a short count. A read keeps
 // the rest of its last block for the thread's next request. Any other request that may continue, and each append that
-// does, locks its range (client/file/range_holds.h) until the thread has evidently left the call.
-class CutCalls {
-  struct Cut;
+// does, locks its range (client/file/range_locks.h) until the thread has evidently left the call.
+class SplitIoTracker {
+  struct Split;
 
  public:
   // A request from its arrival until its reply. The parts of an asynchronous call are in the mount together, among
   // those of the thread's other calls, and only the order of arrival tells which one continues which.
-  class Arrival {
+  class InFlightRequest {
    public:
-    Arrival(CutCalls& calls, InodeId inode, uint64_t thread_id, Range range, bool is_write);
-    Arrival(const Arrival&) = delete;
-    Arrival& operator=(const Arrival&) = delete;
-    ~Arrival();
+    InFlightRequest(SplitIoTracker& calls, InodeId inode, uint64_t thread_id, Range range, bool is_write);
+    InFlightRequest(const InFlightRequest&) = delete;
+    InFlightRequest& operator=(const InFlightRequest&) = delete;
+    ~InFlightRequest();
 
     // Returns at most `max_length` of the bytes that the call writes after this request.
     using NextBytesReader = std::function<Task<Result<Buffer>>(uint64_t max_length)>;
@@ -44,28 +44,28 @@ class CutCalls {
 
    private:
     friend class StateSerializer;
-    friend CutCalls;
+    friend SplitIoTracker;
 
-    void inherit_cut(std::unique_ptr<Cut> cut);
+    void inherit_split(std::unique_ptr<Split> split);
 
-    CutCalls& calls_;
+    SplitIoTracker& calls_;
     const std::pair<InodeId, uint64_t> caller_;  // With the thread id.
     const uint64_t id_;
     const Range range_;
     const bool is_write_;
     // Requests in progress that meet this one inside a block.
-    Arrival* previous_ = nullptr;
-    Arrival* next_ = nullptr;
+    InFlightRequest* previous_ = nullptr;
+    InFlightRequest* next_ = nullptr;
     Condition previous_finished_;
     Condition next_arrived_;
     NextBytesReader read_next_bytes_;
     FileHandle offered_handle_ = 0;
     Buffer offered_bytes_;
-    std::unique_ptr<Cut> cut_;
+    std::unique_ptr<Split> split_;
     uint64_t written_length_ = 0;
     bool is_asynchronous_ =
         false;                     // It, or a request that it continues, was in progress together with an adjacent one.
-    bool has_stored_end_ = false;  // Of a write: its bytes in its last block are buffered, or in a cut.
+    bool has_stored_end_ = false;  // Of a write: its bytes in its last block are buffered, or in a split.
     Status previous_failure_;      // Of the write that ended where this one starts, and did not store its end.
   };
 
@@ -73,15 +73,16 @@ class CutCalls {
   // the mount cannot do that.
   using LockRequester = std::function<Task<bool>(InodeId)>;
 
-  explicit CutCalls(FileSystem& file_system, LockRequester request_inode_lock = nullptr);
+  explicit SplitIoTracker(FileSystem& file_system, LockRequester request_inode_lock = nullptr);
   // Ends all calls. Destroy it before FileSystem::disconnect(), which then commits their last bytes.
-  ~CutCalls();
+  ~SplitIoTracker();
 
   // Like those of FileSystem, for one request of `call`. Without `arrival`, the request arrives now.
   Task<Result<BufferChain>> read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call,
-                                 Arrival* arrival = nullptr);
+                                 InFlightRequest* in_flight_request = nullptr);
   Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call,
-                               FileWriteOptions options = {}, Arrival* arrival = nullptr, Caller caller = {});
+                               FileWriteOptions options = {}, InFlightRequest* in_flight_request = nullptr,
+                               Caller caller = {});
   Task<Status> close(FileHandle handle);
   // The thread's call on `inode` does not count as ended while the result exists. Keep it while one of its requests is
   // in the mount but outside read() and write(), because the thread then sleeps as it would in another call.
@@ -89,8 +90,8 @@ class CutCalls {
     return client::ScopeExit(
         [this, entry = pending_requests_.emplace(inode, thread_id)] { pending_requests_.erase(entry); });
   }
-  // Spans a request that waits for the holds of writes while the kernel has locked `inode` exclusively for it. No other
-  // thread's write can continue before its reply.
+  // Spans a request that waits for the range locks of writes while the kernel has locked `inode` exclusively for it. No
+  // other thread's write can continue before its reply.
   auto record_exclusive_request(InodeId inode, uint64_t thread_id) {
     return client::ScopeExit(
         [this, entry = exclusive_requests_.emplace(inode, thread_id)] { exclusive_requests_.erase(entry); });
@@ -123,7 +124,7 @@ class CutCalls {
     auto operator<=>(const Key&) const = default;
   };
 
-  // A write that has not stored its bytes in the block at which its call may have been cut.
+  // A write that has not stored its bytes in the block at which its call may have been split.
   struct FailedPart {
     uint64_t end = 0;
     uint64_t request_id = 0;
@@ -137,39 +138,40 @@ class CutCalls {
     uint64_t file_end = 0;
   };
 
-  // Removes and returns the cut that the request continues, or else returns a new one.
-  Task<std::unique_ptr<Cut>> take_cut(const Key& key, Arrival& arrival);
-  // Leaves `cut` for the next request.
-  void store_cut(const Key& key, std::unique_ptr<Cut> cut, Arrival& arrival);
+  // Removes and returns the split that the request continues, or else returns a new one.
+  Task<std::unique_ptr<Split>> take_split(const Key& key, InFlightRequest& in_flight_request);
+  // Leaves `split` for the next request.
+  void store_split(const Key& key, std::unique_ptr<Split> split, InFlightRequest& in_flight_request);
   bool is_blocked_by_exclusive_request(const Key& key, const CallContinuation& call) const;
-  // True if others wait for the hold of the cut, and its thread sleeps outside its call, or for one of them.
-  Task<bool> is_wait_futile(Key key, CallContinuation call);
-  Task<> erase_cut_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length);
-  Task<Result<uint64_t>> write_request(Key key, Arrival& arrival, Buffer data, CallContinuation call,
+  // True if requests wait for the range lock of `key`, and `call.thread_id` is blocked outside its system call or on
+  // one of those requests.
+  Task<bool> is_blocked_outside_call(Key key, CallContinuation call);
+  Task<> erase_split_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length);
+  Task<Result<uint64_t>> write_request(Key key, InFlightRequest& in_flight_request, Buffer data, CallContinuation call,
                                        FileWriteOptions options, Caller caller);
   // Keeps the next part of an asynchronous call, which the kernel sends all the same, from writing half a block.
-  void record_failed_part(Arrival& arrival, const CallContinuation& call, const Status& status);
+  void record_failed_part(InFlightRequest& in_flight_request, const CallContinuation& call, const Status& status);
   Task<> erase_failed_part_after_call(std::pair<InodeId, uint64_t> caller, uint64_t request_id, CallContinuation call,
                                       uint64_t length);
-  // Writes the unbuffered bytes of `cut` together with the rest of their block. On failure it drops them.
-  Task<Status> complete_last_block(Cut& cut, FileHandle handle, Arrival& arrival, CallContinuation call,
-                                   FileWriteOptions options);
+  // Writes the unbuffered bytes of `split` together with the rest of their block. On failure it drops them.
+  Task<Status> complete_last_block(Split& split, FileHandle handle, InFlightRequest& in_flight_request,
+                                   CallContinuation call, FileWriteOptions options);
   // Returns the bytes that the thread's next request offers, or nothing if that request belongs to another call.
-  Task<Result<Buffer>> wait_for_next_part(FileHandle handle, Arrival& arrival, CallContinuation call);
-  bool is_latest(const Arrival& arrival) const;
-  // Consecutive appends that cannot be inspected look like one endless call. If others wait for `cut`, this requests
+  Task<Result<Buffer>> wait_for_next_part(FileHandle handle, InFlightRequest& in_flight_request, CallContinuation call);
+  bool is_latest(const InFlightRequest& in_flight_request) const;
+  // Consecutive appends that cannot be inspected look like one endless call. If others wait for `split`, this requests
   // the inode's lock, which the kernel grants only between two calls. If that is impossible, it fails the append in
   // time.
-  Status limit_contended_append(InodeId inode, Cut& cut);
+  Status limit_contended_append(InodeId inode, Split& split);
 
   FileSystem& file_system_;
   const LockRequester request_inode_lock_;
-  std::map<Key, StalledAppend> stalled_appends_;                      // Until the next write of that key.
-  std::map<std::pair<InodeId, uint64_t>, Arrival*> latest_arrivals_;  // By thread id, while in progress.
-  std::map<Key, std::unique_ptr<Cut>> cuts_;                          // Those between two requests.
-  std::map<std::pair<InodeId, uint64_t>, FailedPart> failed_parts_;   // By thread id, until its next request.
-  std::multiset<std::pair<InodeId, uint64_t>> pending_requests_;      // With their thread ids.
-  std::multiset<std::pair<InodeId, uint64_t>> exclusive_requests_;    // Likewise.
+  std::map<Key, StalledAppend> stalled_appends_;                              // Until the next write of that key.
+  std::map<std::pair<InodeId, uint64_t>, InFlightRequest*> latest_arrivals_;  // By thread id, while in progress.
+  std::map<Key, std::unique_ptr<Split>> splits_;                              // Those between two requests.
+  std::map<std::pair<InodeId, uint64_t>, FailedPart> failed_parts_;           // By thread id, until its next request.
+  std::multiset<std::pair<InodeId, uint64_t>> pending_requests_;              // With their thread ids.
+  std::multiset<std::pair<InodeId, uint64_t>> exclusive_requests_;            // With their thread ids.
   std::multimap<InodeId, Range> page_reads_;
   Semaphore inspection_workers_{1};
   uint64_t last_request_id_ = 0;

@@ -9,12 +9,12 @@
 
 namespace dcfs::client {
 
-class RangeHolds;
+class RangeLocks;
 
-struct HeldRange {
+struct LockedRange {
   Range range;
   bool is_write = false;
-  // Of a read. Every recall takes the read lease, and a new leader waits for the holds from before its term.
+  // Of a read. Every recall takes the read lease, and a new leader waits for the range locks from before its term.
   bool needs_read_lease = false;
   uint64_t lease_term = std::numeric_limits<uint64_t>::max();
   // Of a write.
@@ -26,12 +26,12 @@ struct HeldRange {
 
 // A lock on a leased range of a file. While it is active, the operations of this client that conflict with it wait, and
 // so do recalls. Its owner must not wait for a lease meanwhile.
-class RangeHold : public HeldRange, public ListHook {
+class RangeLock : public LockedRange, public ListHook {
  public:
-  RangeHold() = default;
-  RangeHold(const RangeHold&) = delete;
-  RangeHold& operator=(const RangeHold&) = delete;
-  ~RangeHold() { release(); }
+  RangeLock() = default;
+  RangeLock(const RangeLock&) = delete;
+  RangeLock& operator=(const RangeLock&) = delete;
+  ~RangeLock() { release(); }
 
   // False after release(), a timeout, or the revocation of the file's leases.
   bool is_active() const { return is_linked() && (!contended_since_ || get_time() < deadline_); }
@@ -43,48 +43,48 @@ class RangeHold : public HeldRange, public ListHook {
   void release();
 
  private:
-  friend RangeHolds;
+  friend RangeLocks;
 
-  RangeHolds* owner_ = nullptr;
+  RangeLocks* owner_ = nullptr;
   uint64_t id_ = 0;
   uint64_t expiry_count_ = 0;  // Of the session.
   TimePoint deadline_;
   std::optional<TimePoint> contended_since_;
 };
 
-// The active holds on one file.
-class RangeHolds {
+// The active range locks on one file.
+class RangeLocks {
  public:
-  using Predicate = std::function<bool(const HeldRange&)>;
+  using Predicate = std::function<bool(const LockedRange&)>;
 
-  explicit RangeHolds(const ShardSession& session) : session_(session) {}
+  explicit RangeLocks(const ShardSession& session) : session_(session) {}
 
-  // Activates `hold`. The caller has checked for conflicts. That of a read times out, so that a slow fetch blocks
+  // Activates `range_lock`. The caller has checked for conflicts. That of a read times out, so that a slow fetch blocks
   // nobody for long, and the read then starts again.
-  void add(RangeHold& hold, const HeldRange& held);
-  // Ends all holds, and returns whether one had pending data.
+  void add(RangeLock& range_lock, const LockedRange& locked);
+  // Ends all range locks, and returns whether one had pending data.
   bool revoke_all();
 
   bool contains(const Predicate& predicate) const;
   uint64_t get_written_end() const;
-  // Waits for the end of the holds that now exist and satisfy `predicate`. Later ones cannot starve the caller.
+  // Waits for the end of the range locks that now exist and satisfy `predicate`. Later ones cannot starve the caller.
   Task<> wait_for_existing(Predicate predicate);
-  // Waits until no hold satisfies `predicate`, and ends those that still do at `deadline`.
+  // Waits until no range lock satisfies `predicate`, and ends those that still do at `deadline`.
   Task<> end_by_deadline(Predicate predicate, TimePoint deadline);
 
  private:
-  friend RangeHold;
+  friend RangeLock;
 
   const ShardSession& session_;
-  IntrusiveList<RangeHold> holds_;
+  IntrusiveList<RangeLock> range_locks_;
   uint64_t last_id_ = 0;
   Condition released_;
 };
 
-inline bool is_any_hold(const HeldRange& /*hold*/) { return true; }
-inline bool is_write_hold(const HeldRange& hold) { return hold.is_write; }
-inline RangeHolds::Predicate make_overlap_predicate(Range range) {
-  return [range](const HeldRange& hold) { return hold.range.overlaps(range); };
+inline bool is_any_range_lock(const LockedRange& /*range_lock*/) { return true; }
+inline bool is_write_lock(const LockedRange& range_lock) { return range_lock.is_write; }
+inline RangeLocks::Predicate make_overlap_predicate(Range range) {
+  return [range](const LockedRange& range_lock) { return range_lock.range.overlaps(range); };
 }
 
 }  // namespace dcfs::client

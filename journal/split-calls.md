@@ -62,7 +62,7 @@ such calls too, but never as synchronous writes: no design without the call's le
 ## One mechanism
 
 Inspected calls first kept their cut blocks in the handle, and the others in holds with their own splitting, timers and data, all
-inside the client. The two differ only in whether the call may already have returned. So `fuse/cut_calls` now has one record, which
+inside the client. The two differ only in whether the call may already have returned. So `fuse/split_io_tracker` now has one record, which
 also owns a range hold in that case, and the client offers only that hold and the steps of a write. The line count did not fall. Five
 duration constants went, and so did the client's knowledge of threads' states.
 
