@@ -32,6 +32,7 @@ Each cause was found in a trace of the mount's replies and notifications around 
 
 - I took a thread that is no longer runnable for one that has set the size. That holds for `SETATTR`, but not for a write (step 5).
 - I took a writer that waits for a page, while no page of its range is being read, to be in its next call. That read can still be in the kernel's queue, which gave zeros in 4 of 10 runs of 6 s. The mount now empties the queue first.
+  Or another waiter has got the page first, as in 5 of 20 runs with both mounts truncating. So the writer also counts as unfinished while no page at all is being read.
 - With step 3's wait alone there were no zeros, but every run stalled for 2 to 6 s: the raise waited for the thread, that for a page, and its read for the raise.
 - The reply to the mount's own `statx` could raise the size past all these waits. It is now capped, and skipped if the cached size is small enough.
 

@@ -86,7 +86,10 @@ Task<> CachedSizes::lower_after_write(InodeId inode, std::shared_ptr<File> file,
   const auto check_applied = [&, range = write->second.expand_to_blocks()](pid_t thread) {
     const bool is_being_read =
         std::ranges::any_of(file->page_reads, [range](const PageRead& read) { return read.range.overlaps(range); });
-    return is_applied = is_being_read ? has_dropped_pages(thread) : has_applied_size(thread);
+    // After a read, another waiter can get the lock of its page first.
+    const bool may_be_locked =
+        is_being_read || file->page_reads.empty() || !std::ranges::all_of(file->lowering_threads, has_applied_size);
+    return is_applied = may_be_locked ? has_dropped_pages(thread) : has_applied_size(thread);
   };
   for (bool is_confirmed = has_finished; !is_confirmed; is_confirmed = check_applied(writer)) {
     std::set<pid_t> threads{writer};
