@@ -14,7 +14,8 @@ The table counts the reads that returned zeros in 4 s, one run of the release an
 | B, A | 95 | 1 | 0 |
 | Both on both | 1,105 | 0 | 0 to 1 |
 
-With all five steps, the tests `test_cached_reads_return_no_padding_*` pass, which allow none.
+With all five steps, the second row had no zeros in 30 runs of 6 s. **The last row is still open:** 2 of 20 such runs had some, and those were not traced.
+`test_cached_reads_return_no_padding_beside_appends_and_truncations` covers the first three rows, and allows none.
 
 ## Causes and fixes
 

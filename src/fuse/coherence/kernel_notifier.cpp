@@ -16,6 +16,8 @@ namespace {
 
 // The kernel changes a size first and then locks pages, so a call that has not returned may have had its effect.
 constexpr Duration kSizeCheckInterval = 200us;
+// Any thread has short uninterruptible sleeps, so only this many in a row show that a lookup is blocked.
+constexpr int kMaxBlockedCheckCount = 500;
 constexpr Duration kWriteCheckInterval = 5ms;
 constexpr uint64_t kMaxReadLength = kGiB;  // The kernel shortens a read to just under 2 GiB.
 
@@ -139,11 +141,12 @@ Task<bool> KernelNotifier::try_refresh_attributes(InodeId inode, std::function<b
       progress->thread_id = ::gettid();
       read_attributes(file, AT_STATX_FORCE_SYNC);
     } else {
-      progress->thread_id = ::gettid();
       lookup->has_started = true;
+      progress->thread_id = ::gettid();
       lookup->attributes = read_attributes(opener.open_by_lookup(), AT_STATX_DONT_SYNC);
     }
   });
+  int blocked_check_count = 0;
   for (bool is_running = true; is_running;) {
     is_running = progress->is_running && !co_await progress->finished.wait_until(get_time() + kSizeCheckInterval);
     // It has then had its effect, and the read of that page may wait for the caller.
@@ -151,9 +154,11 @@ Task<bool> KernelNotifier::try_refresh_attributes(InodeId inode, std::function<b
       is_running = false;
     if (lookup->has_started) {
       if (!progress->is_running) co_return is_expected(lookup->attributes);
-      // The lookup waits for the lock of the root directory, whose owner may wait for the caller.
-      if (!is_running || get_thread_status(progress->thread_id).state == ThreadStatus::State::kUninterruptible)
-        co_return is_expected({});
+      // The lookup can wait for a page or for the lock of the root directory, whose owner may wait for the caller.
+      const bool is_blocked = get_thread_status(progress->thread_id).state == ThreadStatus::State::kUninterruptible;
+      blocked_check_count = is_blocked ? blocked_check_count + 1 : 0;
+      if (blocked_check_count == kMaxBlockedCheckCount) co_return is_expected({});
+      is_running = true;
       continue;
     }
     const struct statx cached = co_await read_cached_attributes(inode);

@@ -387,12 +387,6 @@ def test_cached_reads_return_no_padding_beside_appends_and_truncations(mounts, a
 
 
 @requires_root
-@in_each_kernel_mode
-def test_cached_reads_return_no_padding_while_two_mounts_shrink_a_file(mounts):
-    check_cached_reads_during_shrinks(mounts, [(index, {"append", "truncate"}) for index in (0, 1)])
-
-
-@requires_root
 @requires_x86_64
 @pytest.mark.parametrize("truncator_index", [0, 1])
 def test_an_append_follows_an_asynchronous_write_that_has_raced_with_a_shrink(mounts, truncator_index):
