@@ -41,5 +41,4 @@ Each cause was found in a trace of the mount's replies and notifications around 
 
 - An append waits 2 ms or more while a thread that has read the file's last page is runnable. In the first row, the appender made 247 to 330 rounds instead of 385.
 - If a truncation waits for the very page whose read waits for it, that read fails after eight attempts. A page fault is answered instead, because an error would be `SIGBUS`.
-- A tester (a model) saw `io_submit` stall for 25 s beside stores and remote truncations, against 0.4 s in 0.3.0. The cause is not known: ending the wait for a blocked writer did not help. On a file with writers, a read of pages now waits at most 3 s.
 - A writable page still waits for the raise, because a write-back of a page that the kernel has zeroed would destroy data.

@@ -229,9 +229,7 @@ Task<Result<bool>> CachedSizes::lower_for_pages(InodeId inode, Range range, uint
   }
   start_lowering(inode, file);
   const std::shared_ptr<void> delay = notifier_.get_read_reply_delays().begin_delay(inode);
-  // An asynchronous write can wait for this read while the lowering is unfinished.
-  const TimePoint deadline =
-      get_time() + (file->writer_count > 0 ? Duration(timeouts::kSessionTerm) : Duration(timeouts::kNoProgressTimeout));
+  const TimePoint deadline = get_time() + timeouts::kNoProgressTimeout;
   bool is_write_blocked = false;
   uint64_t unblocked_attempt_count = file->lowering_attempt_count;
   while (file->lowering_attempt_count < unblocked_attempt_count + kAwaitedLoweringAttemptCount &&

@@ -1,6 +1,7 @@
 #include "fuse/coherence/page_cache.h"
 
 #include "common/timeouts.h"
+#include "fuse/transport/block_mount.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -129,6 +130,8 @@ Task<> PageCache::wait_until_write_backs_unblocked(InodeId inode, Range range) {
   TimePoint probe_time = get_time() + kProbeInterval;
   while (!*is_unblocked && !locked_inodes_.contains(inode) && get_time() < deadline) {
     if (co_await changed_.wait_until(probe_time)) continue;
+    // These kernels write back no copies, and their probe can block although no write-back is pending.
+    if (is_kernel_at_least("6.16")) break;
     notifier_.probe_write_backs(inode, records_.list_writable_ranges(inode, range), record_unblocked);
     probe_time = get_time() + kProbeInterval;
   }

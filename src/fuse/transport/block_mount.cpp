@@ -35,10 +35,12 @@ Status enter_root_with_device(const std::filesystem::path& path, int device) {
 
 }  // namespace
 
-bool kernel_sends_syncfs() {
+bool is_kernel_at_least(const char* version) {
   utsname system{};
-  return ::uname(&system) == 0 && ::strverscmp(system.release, "6.18") >= 0;
+  return ::uname(&system) == 0 && ::strverscmp(system.release, version) >= 0;
 }
+
+bool kernel_sends_syncfs() { return is_kernel_at_least("6.18"); }
 
 Result<UniqueDescriptor> mount_on_block_device(int device, const std::filesystem::path& mount_point,
                                                const KernelOptions& options, uint32_t max_read_size) {

@@ -9,6 +9,7 @@ namespace dcfs::fuse {
 
 // True if the kernel sends FUSE_SYNCFS to a file system of the type fuseblk. No kernel sends it to the type fuse.
 bool kernel_sends_syncfs();
+bool is_kernel_at_least(const char* version);
 
 // Mounts a file system of the type fuseblk on `device`, and returns its descriptor of /dev/fuse. Needs the capabilities
 // of root.
