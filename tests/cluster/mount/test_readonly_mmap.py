@@ -8,10 +8,10 @@ import sqlite3
 
 import pytest
 from system_calls import BLOCK_SIZE, expect_errno, find_torn_block, open_descriptor
-from test_split_calls import FILE_SIZE, StallingBuffer
 from test_mapping_races import repeat_in_child
 from test_mappings import repeat_for
 from test_page_cache import count_major_faults, open_cached
+from test_split_calls import FILE_SIZE, StallingBuffer
 
 pytestmark = pytest.mark.parametrize("common_mount_options", [("readonly_mmap",)], ids=["readonly_mmap"], indirect=True)
 
