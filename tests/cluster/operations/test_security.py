@@ -23,9 +23,9 @@ FRAME_HEADER = struct.Struct("<BBHIIIQQ36x")
 CLIENT_METHODS = """
     AcquireSpaceCredit AcquireWriteLease AllocateStripeIds AnnounceSize CancelCall CloseSession Commit CreateInode
     DescribeServer ForwardCall GetAttributes GetCapacity GetClientStatistics GetClusterStatus GetExtendedAttributes
-    GetExtents GetRaftStatus GetShardStatistics Link ListEvents Lookup OpenSession Ping ProbeDrives ReadDirectory
-    ReadPiece ReleaseLeases Remove Rename RenewSession ReportClientStatistics SetAttributes SetExtendedAttribute SetLock
-    VerifyPieces WaitForRecalls WatchManagerMap WatchMap WritePiece
+    GetExtents GetGroups GetRaftStatus GetShardStatistics Link ListEvents Lookup OpenSession Ping ProbeDrives
+    ReadDirectory ReadPiece ReleaseLeases Remove Rename RenewSession ReportClientStatistics SetAttributes
+    SetExtendedAttribute SetLock VerifyPieces WaitForRecalls WatchManagerMap WatchMap WritePiece
 """
 
 

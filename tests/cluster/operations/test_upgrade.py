@@ -6,6 +6,8 @@ import pytest
 from harness import DCFS
 from training_job import run_training_job
 
+MAX_LEVEL = 4
+
 
 def create_unfinalized_cluster(prepare_cluster, *arguments, servers=5):
     cluster = prepare_cluster()
@@ -41,7 +43,7 @@ def test_a_job_outlasts_an_interrupted_rolling_restart_and_the_finalization(prep
 
         cluster.run_client_command("upgrade finalize")
     status = get_upgrade_status(cluster)
-    assert (status["feature_level"], status["min_client_level"], status["finalized"]) == (3, 2, True)
+    assert (status["feature_level"], status["min_client_level"], status["finalized"]) == (MAX_LEVEL, 2, True)
     assert "not finalized" not in cluster.run_client_command("status").stdout
     assert cluster.get_status()["rebuild"]["bytes_rebuilt"] == 0
 
@@ -68,7 +70,7 @@ def test_bad_arguments_change_no_level(prepare_cluster):
     cluster = create_unfinalized_cluster(prepare_cluster)
     for name, *arguments, expected_error in [
         ("config set", "cluster.feature_level", 3, "dcfs upgrade finalize"),
-        ("upgrade finalize", "--min-client-level", 4, "the minimum client level is 4"),
+        ("upgrade finalize", "--min-client-level", MAX_LEVEL + 1, f"the minimum client level is {MAX_LEVEL + 1}"),
         ("upgrade finalize", "--min-client-level", "new", "--min-client-level"),
         ("upgrade run", "--restart-command", "true", "expected {id} or {host}"),
     ]:
@@ -78,7 +80,7 @@ def test_bad_arguments_change_no_level(prepare_cluster):
     assert get_upgrade_status(cluster)["feature_level"] == 2
 
 
-@pytest.mark.parametrize("level", [1, 4])
+@pytest.mark.parametrize("level", [1, MAX_LEVEL + 1])
 def test_a_cluster_cannot_start_at_an_unsupported_level(prepare_cluster, level):
     result = prepare_cluster().create("--set", f"cluster.feature_level={level}", servers=5, check=False)
     assert result.returncode == 1
