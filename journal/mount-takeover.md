@@ -47,3 +47,9 @@ The cost for ordinary calls is below the noise of that machine. In six alternati
 The audit scenario `mount_takeovers` checked 82,364 calls during 48 upgrades and 8 crashes. No result was wrong, and 14 calls failed, all on the killed mount.
 
 No older kernel was run. The tests also run with `readonly_mmap` and `loop_syncfs`, which select the paths of those kernels.
+
+## An append that overwrote an asynchronous write
+
+A tester (a model) raced `io_submit` with another mount's shrink during continuous upgrades. In 18 of 2,295 races the kernel's size stayed too small, and the next `RWF_APPEND` overwrote the write.
+The successor did not know that a queued write could be older than the last lowering. Assuming so at each takeover left 1 of 1,643. The request gate also let the mount's own `removexattr`,
+which shows that all earlier writes have arrived, overtake a deferred write. With both fixed, 0 of 4,452 races failed.

@@ -346,7 +346,7 @@ void CachedSizes::prepare_reply(proto::Attributes& attributes, pid_t thread, std
       std::min(get_size(attributes.inode_id()).value_or(attributes.size()), raised_size.value_or(UINT64_MAX));
   std::shared_ptr<File>& file = files_[attributes.inode_id()];
   if (!file) file = std::make_shared<File>(size);
-  // The reply to a lowering must not overtake a increase_kernel_size().
+  // The reply to a lowering must not overtake increase_kernel_size().
   if (size > file->max_size && get_size(attributes.inode_id()) && is_own_thread(thread)) size = file->max_size;
   attributes.set_size(size);
   if (size < file->max_size) record_shrink(attributes.inode_id(), file);

@@ -63,7 +63,7 @@ class CachedSizes {
   Task<> wait_for_notifications(InodeId inode);
 
   // Call it just before each reply to `thread` with `attributes`. Sets their size to get_size(): a smaller one would
-  // make the kernel drop dirty pages. So can any change of its size, which `raised_size`, from a increase_kernel_size()
+  // make the kernel drop dirty pages. So can any change of its size, which `raised_size`, from increase_kernel_size()
   // just before, avoids.
   void prepare_reply(proto::Attributes& attributes, pid_t thread, std::optional<uint64_t> raised_size = std::nullopt);
   // Like prepare_reply(), for SETATTR, whose reply the kernel never discards.

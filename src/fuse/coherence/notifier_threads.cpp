@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "fuse/procfs/descriptor_table.h"
+#include "fuse/procfs/private_descriptor_scope.h"
 #include "runtime/async/event_loop.h"
 
 namespace dcfs::fuse {
@@ -30,7 +31,10 @@ struct NotifierThreads::Queue {
       const auto [id, job] = std::move(jobs.front());
       jobs.pop_front();
       lock.unlock();
-      job(device);
+      {
+        const PrivateDescriptorScope descriptor_scope;
+        job(device);
+      }
       lock.lock();
       completed_ids.push_back(id);
       std::ignore = ::write(completion_writer, "", 1);  // A full pipe is readable already.

@@ -10,17 +10,11 @@
 #include <future>
 #include <thread>
 
-#include "common/scope_exit.h"
 #include "fuse/procfs/descriptor_table.h"
+#include "fuse/procfs/private_descriptor_scope.h"
 #include "fuse/restart/request_slots.h"
-#include "fuse/transport/request.h"
-
-#if __has_feature(thread_sanitizer)
-extern "C" void __tsan_ignore_thread_begin();
-extern "C" void __tsan_ignore_thread_end();
-#endif
-
 #include "fuse/transport/mount_calls.h"
+#include "fuse/transport/request.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -139,12 +133,7 @@ void start_thread(int connection, NotifyingFile file, bool is_initialized) {
   std::thread([device = connection, is_initialized, has_own_table = std::move(has_own_table),
                file = std::move(file)]() mutable {
     keep_only_descriptors({STDERR_FILENO, device, file.handler_descriptor, file.control_socket});
-#if __has_feature(thread_sanitizer)
-    // ThreadSanitizer assumes one descriptor table for each process. It would report this thread's use of a descriptor
-    // as a race with another thread that closes or reuses the same number.
-    __tsan_ignore_thread_begin();
-    const client::ScopeExit end_ignoring([] { __tsan_ignore_thread_end(); });
-#endif
+    const PrivateDescriptorScope descriptor_scope;
     has_own_table.set_value();
     serve_file(device, std::move(file), is_initialized);
   }).detach();

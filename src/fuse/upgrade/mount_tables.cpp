@@ -249,6 +249,8 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
         uint32_t& writer_count = ++sizes.files_.at(file.inode)->writer_count;
         file.writer_registration = sizes.register_writer(file.inode);
         --writer_count;
+        // The predecessor may have lowered the kernel's size after a queued write was submitted.
+        sizes.record_shrink(file.inode, sizes.files_.at(file.inode));
       }
       sizes.size_tasks_.spawn(sizes.update(file.inode));
     }

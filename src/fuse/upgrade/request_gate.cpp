@@ -70,7 +70,9 @@ bool RequestGate::may_pass(std::string_view request, bool is_batch) const {
     default:
       if (is_batch || (header.opcode == FUSE_WRITE && is_write_back(request))) return true;
       return is_urgent_(header) && !has_deferred_request([&](const auto& other) {
-               return other.pid == header.pid && other.nodeid == header.nodeid;
+               // The mount's own REMOVEXATTR must show that all earlier writes have been dispatched.
+               const bool is_write_before_barrier = header.opcode == FUSE_REMOVEXATTR && other.opcode == FUSE_WRITE;
+               return other.nodeid == header.nodeid && (other.pid == header.pid || is_write_before_barrier);
              });
   }
 }

@@ -390,13 +390,17 @@ def test_cached_reads_return_no_padding_beside_appends_and_truncations(mounts, a
 @requires_x86_64
 @pytest.mark.parametrize("truncator_index", [0, 1])
 def test_an_append_follows_an_asynchronous_write_that_has_raced_with_a_shrink(mounts, truncator_index):
+    check_appends_after_racing_shrinks(mounts[0], mounts[truncator_index], seconds=4)
+
+
+def check_appends_after_racing_shrinks(writing_mount, truncating_mount, seconds):
     block = mmap.mmap(-1, BLOCK_SIZE)
     with (
-        open_descriptor(mounts[0] / "file", os.O_CREAT | os.O_RDWR | os.O_DIRECT) as writer,
-        open_descriptor(mounts[truncator_index] / "file", os.O_RDWR) as truncator,
+        open_descriptor(writing_mount / "file", os.O_CREAT | os.O_RDWR | os.O_DIRECT) as writer,
+        open_descriptor(truncating_mount / "file", os.O_RDWR) as truncator,
         ThreadPoolExecutor(1) as pool,
     ):
-        for count in repeat_for(4):
+        for count in repeat_for(seconds):
             os.ftruncate(truncator, 4 * BLOCK_SIZE)
             truncation = pool.submit(os.ftruncate, truncator, 2 * BLOCK_SIZE)
             time.sleep(count % 5 * 0.0005)

@@ -26,6 +26,8 @@ from system_calls import (
     sync_file_system,
     try_lock,
 )
+from test_cached_sizes import check_appends_after_racing_shrinks
+from test_mapping_races import requires_x86_64
 from test_mappings import map_file, repeat_for, run_concurrently, write_synced
 from test_supervisor import list_supervisors, load_after_write_during_pause
 
@@ -302,3 +304,10 @@ def test_a_caller_with_fewer_privileges_is_refused(cluster):
 def test_another_file_system_is_refused(tmp_path):
     result = run_dcfs("mount", "--upgrade", tmp_path, check=False)
     assert result.returncode == 1 and "not a dcfs mount" in result.stderr
+
+
+@requires_root
+@requires_x86_64
+def test_an_append_follows_an_asynchronous_write_that_has_raced_with_a_shrink_and_an_upgrade(mounts):
+    with upgrade_continuously(mounts[0]):
+        check_appends_after_racing_shrinks(mounts[0], mounts[1], seconds=12)

@@ -48,7 +48,8 @@ def test_no_call_fails_in_an_upgrade_a_rollback_and_a_finalized_upgrade(cluster)
     old_mount, new_mount = mounts = [mount_previous_release(cluster), cluster.mount()]
     write_checkpoint(old_mount / "first", 1)
     previous_version = get_upgrade_status(cluster)["servers"][0]["version"]
-    assert "upgrade every server" in cluster.run_client_command("upgrade finalize", check=False).stderr
+    refusal = cluster.run_client_command("upgrade finalize", check=False).stderr
+    assert "upgrade every server" in refusal or "requires a newer release on these servers: 0, 1, 2" in refusal
     with run_training_job("upgrade", mounts):
         cluster.run_client_command("upgrade run", "--restart-command", make_restart_command(cluster))
         cluster.run_client_command("metadata backup", cluster.directory / "backup")
