@@ -10,10 +10,8 @@ namespace dcfs {
 
 Task<Status> finalize_upgrade(ClusterClient& cluster, std::optional<uint32_t> min_client_level) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, timeouts::kLongCallTimeout));
-  // A leader of an earlier release would not name the servers to upgrade, or even lacks the method.
-  if (status.feature_level() < kMaxFeatureLevel.number) {
-    DCFS_CO_RETURN_IF_ERROR(manager::check_servers_support(status, kMaxFeatureLevel));
-  }
+  // A leader that reports no level lacks the method, so the call would only time out.
+  if (status.feature_level() == 0) co_return manager::check_servers_support(status, kMaxFeatureLevel);
   proto::FinalizeUpgrade::Request request;
   request.set_target_level(kMaxFeatureLevel.number);
   if (min_client_level) request.set_min_client_level(*min_client_level);
