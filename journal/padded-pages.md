@@ -42,3 +42,8 @@ Each cause was found in a trace of the mount's replies and notifications around 
 - An append waits 2 ms or more while a thread that has read the file's last page is runnable. In the first row, the appender made 247 to 330 rounds instead of 385.
 - If a truncation waits for the very page whose read waits for it, that read fails after eight attempts. A page fault is answered instead, because an error would be `SIGBUS`.
 - A writable page still waits for the raise, because a write-back of a page that the kernel has zeroed would destroy data.
+
+## Replies from before the first writable page
+
+A read into a mapping beside `link` lost bytes in 12 of 200 runs, and in none of 200 with a page loaded beforehand. Replies are now protected while the file has any writable
+handle, and 0 of 200 runs fail. That adds a notification to each `stat` of such a file, whose cost was not measured.

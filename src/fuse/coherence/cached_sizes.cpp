@@ -465,6 +465,11 @@ std::shared_ptr<void> CachedSizes::register_writer(InodeId inode) {
           }};
 }
 
+bool CachedSizes::has_writer(InodeId inode) const {
+  const std::shared_ptr<File> file = find_file(inode);
+  return file && file->writer_count > 0;
+}
+
 std::optional<SizeEpoch> CachedSizes::get_offset_epoch(InodeId inode, uint64_t offset) const {
   const File& file = *files_.at(inode);
   return offset >= file.min_epoch_offset ? file.epoch : std::nullopt;

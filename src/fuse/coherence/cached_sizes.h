@@ -84,6 +84,7 @@ class CachedSizes {
   Task<> record_failed_write(InodeId inode, uint64_t end = 0);
   // Keep the result while a writable handle of `inode` exists.
   std::shared_ptr<void> register_writer(InodeId inode);
+  bool has_writer(InodeId inode) const;
   // The result is valid while the file is open.
   const AppendOffsets& get_append_offsets(InodeId inode) const { return files_.at(inode)->append_offsets; }
   // Returns FileWriteOptions::offset_epoch for a request at `offset` that arrives now.

@@ -86,14 +86,15 @@ Task<bool> PageCache::try_write_back_pages(InodeId inode) {
   co_return true;
 }
 
+// The kernel applies a reply when its caller next runs. Any writable handle can have loaded a page by then.
 Task<> PageCache::prepare_entry_reply(proto::Attributes& attributes) {
-  if (!file_system_.has_writable_pages(attributes.inode_id())) co_return;
+  if (!file_system_.has_writable_pages(attributes.inode_id()) && !sizes_.has_writer(attributes.inode_id())) co_return;
   if (const auto time_ns = co_await notifier_.read_cached_modification_time(attributes.inode_id()))
     attributes.set_modification_time_ns(*time_ns);
 }
 
 Task<> PageCache::prepare_attribute_reply(InodeId inode) {
-  if (file_system_.has_writable_pages(inode) && !sizes_.may_need_lowering(inode))
+  if ((file_system_.has_writable_pages(inode) || sizes_.has_writer(inode)) && !sizes_.may_need_lowering(inode))
     co_await notifier_.discard_attribute_replies(inode);
 }
 
