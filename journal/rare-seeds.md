@@ -141,5 +141,5 @@ They ran at the lowest priority on a busy machine, and were stopped far short of
 | `ad045de` | The two of `RandomRecoveryTest` | 37 and 30, drawn from 300,001 to 301,000 | None |
 | With that fix | Faults | 55 from 320,001 | None |
 
-Seed 300156 is **open**. One of six servers was lost for good, clients filled the cluster, and two more servers were impaired. Only one of the three remaining drives accepted
-writes, so unsynced writes were lost and `fsync` failed.
+In seed 300156, one of six servers was lost for good, clients filled the cluster, and two more servers were impaired. Only one of the three remaining drives accepted
+writes, so unsynced writes were lost and `fsync` failed. [Writes now outlast that state](bugs/unwritable-cluster-fences-writer.md). The seed itself was not replayed.

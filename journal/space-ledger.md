@@ -48,4 +48,4 @@ Seed 71042 had late calls after a power loss.
 
 ## Limits
 
-Granted credit is not revoked. A client that cannot reach more than two domains, counting those that are down, can fill the others and lose its unsynced writes.
+Granted credit is not revoked. A client that cannot reach more than two domains, counting those that are down, can fill the others. [Its writes then wait](bugs/unwritable-cluster-fences-writer.md).

@@ -89,6 +89,7 @@ TimePoint revoke_if_silent(Leadership& leadership, SessionId session_id, Revocat
 }
 
 void revoke_overdue_leases(Leadership& leadership) {
+  leadership.sessions.detect_write_outage();
   for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
     if (!session->is_expired()) continue;
     for (const proto::Recall& recall : leadership.sessions.list_overdue_recalls(*session)) {

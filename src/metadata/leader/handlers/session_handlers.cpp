@@ -209,7 +209,10 @@ Response<proto::RenewSession> handle_request(Leadership& leadership, const proto
   response.set_session_count(leadership.sessions.get_sessions().size());
   response.set_is_log_stalled(is_log_stalled(leadership));
   const TimePoint cutoff_time = get_time() - timeouts::kNoProgressTimeout;
-  response.set_is_other_shard_unreachable(leadership.last_shard_timeout_time > cutoff_time &&
+  // The flag makes waiting calls time out. A recall during a write outage can last as long as another shard's outage.
+  const TimePoint outage_time =
+      std::max(leadership.last_shard_timeout_time, leadership.sessions.get_last_write_outage_time());
+  response.set_is_other_shard_unreachable(outage_time > cutoff_time &&
                                           leadership.cluster.get_last_election_wait_time() <= cutoff_time);
   co_return response;
 }

@@ -153,6 +153,24 @@ TimePoint SessionTable::get_last_write_stall_end() const {
   return std::max(stall_detector_.get_last_stall_end(), cluster_.get_last_election_wait_time());
 }
 
+void SessionTable::detect_write_outage() {
+  const auto is_late = [cutoff_time = get_time() - kSessionTerm](const PendingRecall& pending) {
+    return pending.recall.has_write_range() && !pending.is_optional && pending.time <= cutoff_time;
+  };
+  const auto has_late_recall = [&](const std::shared_ptr<Session>& session) {
+    return session->inherited_recall_stall > 0s || std::ranges::any_of(std::views::values(session->recalls), is_late);
+  };
+  if (std::ranges::none_of(std::views::values(sessions_), has_late_recall)) return;
+  const ClusterMap& map = cluster_.get_map();
+  if (std::exchange(scanned_epoch_, map.get_epoch()) != map.get_epoch()) {
+    map.get_groups().visit_changes(0, [&](const proto::GroupRecord& group) {
+      has_writable_group_ = map.is_group_writable(group);
+      return !has_writable_group_;
+    });
+  }
+  if (!has_writable_group_) last_write_outage_time_ = get_time();
+}
+
 Duration SessionTable::get_time_without_write_progress(const Session& session) const {
   const TimePoint now = get_time();
   return now - std::max(session.last_write_progress_time, get_last_write_stall_end());
@@ -181,7 +199,8 @@ bool SessionTable::needs_suspension(const Session& session) const {
 Duration SessionTable::get_recall_stall(const Session& session, const PendingRecall& pending) const {
   if (pending.is_optional) return 0s;
   const TimePoint now = get_time();
-  const TimePoint stall_end = get_last_write_stall_end();
+  const TimePoint stall_end = std::max(get_last_write_stall_end(),
+                                       pending.recall.has_write_range() ? last_write_outage_time_ : TimePoint::min());
   const bool continues_wait = pending.recall.has_write_range() && stall_end == initial_stall_end_ &&
                               pending.time < start_time_ + timeouts::kCallTimeout;
   return now - std::max(pending.last_progress_time, stall_end) + (continues_wait ? session.inherited_recall_stall : 0s);

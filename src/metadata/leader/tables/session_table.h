@@ -123,6 +123,11 @@ class SessionTable {
 
   // No renewal could have arrived until now, which counts like a stall of the leader.
   void record_listener_outage() { stall_detector_.record_stall(); }
+  // Call it periodically. While no placement group is writable, no holder can answer a recall of its write leases, so
+  // that time does not count against it.
+  void detect_write_outage();
+  // The last time at which such a recall waited and no group was writable.
+  TimePoint get_last_write_outage_time() const { return last_write_outage_time_; }
   // These count only the time for which the client is responsible: none from before the leader's own last stall, and
   // none that a renewal spent in the leader. Silence includes a part of that which earlier leaders have logged.
   Duration get_silence(const Session& session) const;
@@ -186,6 +191,9 @@ class SessionTable {
   TimePoint renewal_batch_time_ = TimePoint::min();
   TimePoint last_transfer_request_time_ = TimePoint::min();
   TimePoint transfer_deadline_;
+  TimePoint last_write_outage_time_ = TimePoint::min();
+  uint64_t scanned_epoch_ = 0;  // Of the map for which `has_writable_group_` was computed.
+  bool has_writable_group_ = true;
   Condition all_acknowledged_;
   StallDetector stall_detector_;
   const TimePoint initial_stall_end_ = stall_detector_.get_last_stall_end();
