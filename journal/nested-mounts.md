@@ -39,10 +39,19 @@ Medians in three alternating runs, on a host with 900 processes and a load avera
 
 The second row is the search of `/proc`. `NS_MNT_GET_NEXT` and `listmount` would avoid it on recent kernels, but were not tried.
 
-## What remains
+## Mount points that are files
 
-- `d_splice_alias` moves only directories, so a mount on a file cannot follow the rename of that file.
-- A crash loses the locations. The successor looks up each mount point again, which is too late for a rename during the restart.
-- A namespace without a process that the mount may trace is not found.
+`d_splice_alias` moves only directories, so a mount on a file cannot follow the rename of that file. Of the three outcomes above, only an error is neither a wrong answer nor an unmount. So the old name gives `ENOMEM`,
+and so does any lookup of it that fails, as in an outage. `umount` gets the old node, because it could not reach the mount otherwise.
+
+- The mount must know which inode the kernel has at each name, to tell a rename from a removal and to search `/proc` only when a reply would drop the entry of a file that still exists.
+  `FileLocations` keeps a hash for each, also in the restart log.
+- A lookup that fails in an outage does not ask whether the inode was removed, which would wait for the cluster a second time.
+
+## Namespaces
+
+A wrong guess was that a mount without `CAP_SYS_PTRACE` cannot see other namespaces. Only the link `ns/mnt` needs that right, and it served only to skip duplicates. The first mount id in `mountinfo` does that too.
+
+A namespace that has no process in the mount's `/proc` is still not found. Linux 6.1 has no call that lists mount namespaces, and FUSE does not tell whether an entry is a mount point.
 
 Tests: `tests/cluster/mount/test_nested_mounts.py`.

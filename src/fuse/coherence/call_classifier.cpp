@@ -197,6 +197,11 @@ Task<bool> is_in_syncfs(uint64_t thread_id, Semaphore& workers) {
   return is_in_call(thread_id, kNumbers, workers);
 }
 
+Task<bool> is_in_unmount(uint64_t thread_id, Semaphore& workers) {
+  static constexpr std::array<int64_t, 1> kNumbers{SYS_umount2};
+  return is_in_call(thread_id, kNumbers, workers);
+}
+
 Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, bool may_have_returned, Semaphore& workers) {
   const Result<TransferCall> call =
       transfer.call.emplace(co_await wait_for_call(transfer, /*expects_sleep=*/true, workers));

@@ -24,6 +24,7 @@ class KernelOwnerships {
   // call.
   std::optional<proto::Attributes> find_unambiguous_attributes(NodeId node, bool may_overlap_update) const;
 
+  bool contains(NodeId node) const { return nodes_.contains(node); }
   // Returns the attributes of the latest reply, with no link and no block.
   std::optional<proto::Attributes> find_as_removed(NodeId node) const;
 

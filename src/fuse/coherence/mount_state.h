@@ -19,10 +19,11 @@ struct MountState {
             [&file_system](FileHandle handle) { return file_system.check_readable(handle).is_ok(); })),
         openers(std::move(opener_ids)),
         nodes(&file_system.get_restart_log()),
+        file_locations(file_system.get_restart_log()),
         notifier(std::move(threads), channel.get_mount_point(), openers),
         sizes(file_system, channel, notifier),
         ownerships(notifier, file_system.get_restart_log()),
-        nested_mounts(file_system, nodes, notifier, channel.get_mount_point()),
+        nested_mounts(file_system, nodes, file_locations, notifier, channel.get_mount_point()),
         truncations(file_system, channel, sizes),
         pages(file_system, channel, notifier, sizes, truncations, std::move(memory)),
         split_io_tracker(file_system, [this](InodeId inode) { return notifier.try_wait_for_write_calls(inode); }) {}
@@ -39,12 +40,14 @@ struct MountState {
   bool remove_references(NodeId node, uint64_t count) {
     nodes.remove_references(node, count);
     ownerships.remove_references(node, count);
+    if (!ownerships.contains(node)) file_locations.erase_inode(node);
     return sizes.remove_references(node, count);
   }
 
   const std::shared_ptr<LockAttribution> lock_attribution;
   std::shared_ptr<const OpenerProcessIds> openers;
   DirectoryNodes nodes;
+  FileLocations file_locations;
   RenameDetector renames;
   KernelNotifier notifier;
   CachedSizes sizes;

@@ -42,6 +42,14 @@ Task<MountPointPaths> list_on_thread(KernelNotifier& notifier, MountPointPaths (
   co_return std::move(*paths);
 }
 
+// Programs repeat a call after EINTR without a limit.
+int reject_lookup(const NestedMounts::Location& location) {
+  DCFS_LOG_WARNING(
+      "a lookup of {:?} fails with ENOMEM, because another reply would unmount a file system at or below it",
+      location.name);
+  return ENOMEM;
+}
+
 }  // namespace
 
 Task<> NestedMounts::prepare_walk(NodeId directory, pid_t thread) {
@@ -61,6 +69,7 @@ Task<> NestedMounts::prepare_walk(NodeId directory, pid_t thread) {
 }
 
 Task<int> NestedMounts::check_lookup(Location location, Result<InodeId> found, pid_t thread) {
+  if (co_await would_uncover_file(location, found)) co_return reject_lookup(location);
   const InodeId inode = found.is_ok() ? *found : 0;
   const auto is_other_inode = [&](const Entries& entries) {
     return entries.contains(location) && nodes_.get_inode(entries.at(location)) != inode;
@@ -69,20 +78,17 @@ Task<int> NestedMounts::check_lookup(Location location, Result<InodeId> found, p
   const NodeId found_node = nodes_.get_shared_node(inode);
   bool may_move_entry = cached_node != found_node && nodes_.contains(found_node);
   if (!may_move_entry && cached_node != found_node && cached_node != 0)
-    may_move_entry = !co_await is_removed(cached_node);
+    may_move_entry = !co_await is_removed(cached_node, found);
   // No event reports the mounts in other namespaces.
   if (may_move_entry || is_other_inode(entries_) || pending_moves_.size() >= kMaxThreadCount)
     co_await refresh_entries();
   if (is_other_inode(entries_)) {
-    if (co_await is_removed(entries_.at(location))) co_return 0;
+    if (co_await is_removed(entries_.at(location), found)) co_return 0;
     if ((found.is_ok() || found.get_code() == ErrorCode::kNotFound) && mount_point_.leads_to_mount()) {
       if (!is_own_thread(thread)) co_await wait_for_relocation();
       co_return EINTR;
     }
-    // Programs repeat a call after EINTR without a limit.
-    DCFS_LOG_WARNING("a lookup of {:?} fails with ENOMEM, because another error would unmount a file system inside it",
-                     location.name);
-    co_return ENOMEM;
+    co_return reject_lookup(location);
   }
   if (is_other_inode(vacated_entries_) && current_threads_.insert(thread).second) co_return EINTR;
   if (const NodeId node = find_protected_node(inode)) {
@@ -90,6 +96,21 @@ Task<int> NestedMounts::check_lookup(Location location, Result<InodeId> found, p
     pending_moves_[thread] = {location, node};
   }
   co_return 0;
+}
+
+Task<bool> NestedMounts::would_uncover_file(const Location& location, const Result<InodeId>& found) {
+  const InodeId cached_file = files_.find_inode(location);
+  if (cached_file == 0 || (found.is_ok() && *found == cached_file)) co_return false;
+  if (!co_await is_removed(cached_file, found)) {
+    co_await refresh_entries();
+    if (covered_files_.contains(location)) co_return true;
+  }
+  if (files_.find_inode(location) == cached_file) files_.set_inode(location, 0);
+  co_return false;
+}
+
+InodeId NestedMounts::find_covered_file(const Location& location) const {
+  return covered_files_.contains(location) ? files_.find_inode(location) : 0;
 }
 
 void NestedMounts::record_reply(pid_t thread) {
@@ -115,7 +136,10 @@ Task<> NestedMounts::recover_entries() {
 }
 
 Task<> NestedMounts::refresh_entries() {
+  const uint64_t earlier_refresh_count = started_refresh_count_;
   const Semaphore::Permit lock = co_await refresh_mutex_.acquire();
+  if (last_finished_refresh_ > earlier_refresh_count) co_return;
+  ++started_refresh_count_;
   std::erase_if(pending_moves_,
                 [](const auto& move) { return move.second.has_reply && has_applied_reply(move.first); });
   const std::map<pid_t, PendingMove> earlier_moves = pending_moves_;
@@ -123,11 +147,17 @@ Task<> NestedMounts::refresh_entries() {
   const MountPointPaths paths = co_await list_on_thread(notifier_, list_all_mount_points, mount_point_.get_device());
   const Entries previous_entries = std::exchange(entries_, {});
   paths_.clear();
+  covered_files_.clear();
+  last_finished_refresh_ = started_refresh_count_;
   for (const std::filesystem::path& path : paths) {
     NodeId node = kRootInode;
     std::filesystem::path prefix;
     for (const std::filesystem::path& name : path) {
       const Location location{node, name};
+      if (files_.find_inode(location) != 0) {
+        covered_files_.insert(location);
+        break;
+      }
       node = nodes_.find_node(location);
       // The kernel can have failed to move the entry to the location of its last reply.
       if (node == 0 && previous_entries.contains(location)) node = previous_entries.at(location);
@@ -172,6 +202,12 @@ Task<NestedMounts::Entries> NestedMounts::list_moved_entries(std::optional<NodeI
 Task<bool> NestedMounts::is_removed(NodeId node) {
   const auto attributes = co_await file_system_.get_attributes(nodes_.get_inode(node));
   co_return attributes.is_ok() ? attributes->link_count() == 0 : attributes.get_code() == ErrorCode::kStaleInode;
+}
+
+Task<bool> NestedMounts::is_removed(NodeId node, const Result<InodeId>& found) {
+  const bool has_answer =
+      found.is_ok() || found.get_code() == ErrorCode::kNotFound || found.get_code() == ErrorCode::kStaleInode;
+  co_return has_answer ? co_await is_removed(node) : false;
 }
 
 Task<bool> NestedMounts::wait_for_relocation() {

@@ -76,6 +76,7 @@ Task<Status> FileOperations::create(Request& request, NodeId directory, std::str
       }
     }
     DCFS_CO_RETURN_IF_ERROR(created);
+    state_.file_locations.set_inode({directory, name}, created->attributes.inode_id());
     co_return co_await finish_open(request, created->attributes.inode_id(), created->handle, file,
                                    &created->attributes);
   }

@@ -64,6 +64,8 @@ Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::L
     lookup.required_node = state_.nested_mounts.find_protected_node(node);
     state_.nested_mounts.record_reply(lookup.thread);
     node = nodes_.add_reference(node, location, lookup);
+  } else {
+    state_.file_locations.set_inode(location, node);
   }
   reply_with_node(request, node, std::move(attributes), raised_size);
 }
@@ -100,6 +102,10 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
   const InodeId inode = attributes.is_ok() ? attributes->inode_id() : 0;
   const Result<InodeId> found = attributes.is_ok() ? Result<InodeId>(inode) : attributes.get_status();
   if (const int error_number = co_await state_.nested_mounts.check_lookup(location, found, request.get_caller().pid)) {
+    // umount(2) can reach the mount on a renamed file only through its old name.
+    const InodeId covered_file = state_.nested_mounts.find_covered_file(location);
+    if (covered_file != 0 && co_await is_in_unmount(request.get_caller().pid, inspection_workers_))
+      co_return co_await look_up_internal_name(request, covered_file);
     request.reply_errno(error_number);
     co_return attributes.get_status();
   }
@@ -336,6 +342,7 @@ Task<Status> NamespaceOperations::remove_entry(Request& request, NodeId director
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_removal(directory, name));
     const Status status = co_await file_system_.remove(nodes_.get_inode(directory), name, is_directory,
                                                        authorizer.get_preconditions(), make_caller(request, state_));
+    if (status.is_ok()) state_.file_locations.set_inode({directory, name}, 0);
     if (status.is_ok() && is_directory) nodes_.record_replacement({directory, name});
     if (!authorizer.should_repeat(status)) co_return status;
   }
@@ -369,7 +376,10 @@ Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directo
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_rename(source, target, rename.exchange()));
     *rename.mutable_preconditions() = authorizer.get_preconditions();
     const Status status = co_await file_system_.rename(rename, make_caller(request, state_));
-    if (status.is_ok()) nodes_.record_rename(source, target, rename.exchange(), request.get_caller().pid);
+    if (status.is_ok()) {
+      nodes_.record_rename(source, target, rename.exchange(), request.get_caller().pid);
+      state_.file_locations.record_rename(source, target, rename.exchange());
+    }
     if (!authorizer.should_repeat(status)) co_return status;
   }
 }

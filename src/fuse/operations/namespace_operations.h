@@ -48,7 +48,7 @@ class NamespaceOperations {
                           DirectoryNodes::Lookup lookup);
   void reply_with_node(Request& request, NodeId node, proto::Attributes attributes,
                        std::optional<uint64_t> raised_size = std::nullopt);
-  // For InodeOpener::open_by_lookup().
+  // Replies with `inode` to a LOOKUP of a name that the shard does not have, such as that of InodeOpener.
   Task<Status> look_up_internal_name(Request& request, InodeId inode);
   // For a rename whose target has been found to be the inode of its source.
   Task<Status> reply_with_rename_target(Request& request, DirectoryNodes::Location source,

@@ -44,17 +44,25 @@ MountPointPaths read_mount_points(const std::filesystem::path& process_directory
   return paths;
 }
 
+// Returns an empty string for a process that has exited. The link needs the right to trace the process. Its mount table
+// needs none, and no two namespaces share a mount id.
+std::string identify_namespace(const std::filesystem::path& process_directory) {
+  std::error_code error;
+  std::string name = std::filesystem::read_symlink(process_directory / "ns/mnt", error);
+  if (error == std::errc::permission_denied) std::ifstream(process_directory / "mountinfo") >> name;
+  return name;
+}
+
 }  // namespace
 
 MountPointPaths list_own_mount_points(dev_t device) { return read_mount_points("/proc/self", device); }
 
 MountPointPaths list_all_mount_points(dev_t device) {
   MountPointPaths paths;
-  std::set<std::filesystem::path> namespaces;
+  std::set<std::string> namespaces;
   const auto add_namespace = [&](const std::filesystem::path& process_directory) {
-    std::error_code error;
-    const std::filesystem::path name = std::filesystem::read_symlink(process_directory / "ns/mnt", error);
-    if (!error && namespaces.insert(name).second) paths.merge(read_mount_points(process_directory, device));
+    const std::string name = identify_namespace(process_directory);
+    if (!name.empty() && namespaces.insert(name).second) paths.merge(read_mount_points(process_directory, device));
   };
   add_namespace("/proc/self");
   std::error_code error;

@@ -56,7 +56,6 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
       if (file.flags.is_writable) state.truncation_guard.add_writable_handle(file.inode);
     }
     server.file_system_.recover_from_crash(kernel);
-    state.nested_mounts.start_recovery();
     start_tasks(server);
     for (const auto& [inode, file] : state.truncation_guard.files_) {
       state.sizes.files_.at(inode)->append_offsets.untracked_end_ = UINT64_MAX;
@@ -241,7 +240,18 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
            in_flight_request->second->range_.end % kBlockSize != 0;
   }
 
+  // The restart log outlasts an upgrade too.
+  static void recover_nested_mounts(MountState& state, const client::RestartLog& log) {
+    for (const auto& record : log.list_entries(client::RestartRecord::kFileLocation)) {
+      InodeId inode = 0;
+      record.decode(inode);
+      state.file_locations.set_inode_by_hash(record.ids[0], inode);
+    }
+    state.nested_mounts.start_recovery();
+  }
+
   static void start_tasks(RequestServer& server) {
+    recover_nested_mounts(server.state_.value(), server.file_system_.get_restart_log());
     CachedSizes& sizes = server.state_.value().sizes;
     for (auto& [handle, file] : server.files_.value().open_files_) {
       if (file.flags.is_writable) {

@@ -1,15 +1,20 @@
 """File systems that are mounted inside a directory which another client moves."""
 
 import contextlib
+import errno
 import os
+import signal
 import subprocess
 import time
 
 import pytest
 from harness import Cluster, run_command
-from system_calls import RENAME_EXCHANGE, rename_with_flags, requires_root
+from system_calls import RENAME_EXCHANGE, expect_errno, rename_with_flags, requires_root
+from test_cached_names import mount_twice
 from test_mapping_races import repeat_in_child
-from test_mount_restart import crash_and_restart
+from test_mount_restart import crash_and_restart, kill_mount
+from test_mount_upgrade import upgrade_mount
+from test_supervisor import list_supervisors
 
 pytestmark = requires_root
 
@@ -66,6 +71,22 @@ def test_a_nested_mount_follows_a_rename_after_a_restart(mounts, mount_volume):
     assert list_mount_points(second) == ["new/volume"]
 
 
+def test_a_nested_mount_follows_a_rename_during_a_restart(cluster, mounts, mount_volume):
+    first, second = mounts
+    mount_volume("old/volume")
+    (supervisor,) = list_supervisors(cluster.mount_processes[second])
+    os.kill(supervisor, signal.SIGSTOP)
+    try:
+        kill_mount(second)
+        (first / "old").rename(first / "new")
+    finally:
+        os.kill(supervisor, signal.SIGCONT)
+    with contextlib.suppress(InterruptedError):
+        assert not (second / "old").exists()
+    assert not (second / "old").exists()
+    assert list_mount_points(second) == ["new/volume"]
+
+
 def test_nested_mounts_follow_an_exchange_by_another_mount(mounts, mount_volume):
     first, second = mounts
     mount_volume("a/volume")
@@ -112,8 +133,9 @@ def test_a_nested_mount_survives_lookups_during_renames(mounts, mount_volume):
     assert os.listdir(first / "a/job/volume") == []
 
 
-def test_a_mount_in_another_namespace_follows_a_rename_by_another_mount(mounts, tmp_path):
-    first, second = mounts
+@pytest.mark.parametrize("can_trace", [True, False])
+def test_a_mount_in_another_namespace_follows_a_rename_by_another_mount(cluster, tmp_path, can_trace):
+    second, first = mount_twice(cluster, can_trace)
     (first / "data/old/volume").mkdir(parents=True)
     script = 'mount --bind "$0" "$1" && cd "$1" && mount -t tmpfs tmpfs old/volume && echo && read line'
     command = ["unshare", "--mount", "sh", "-c", f"{script} && mountpoint -q new/volume", second / "data", tmp_path]
@@ -123,5 +145,53 @@ def test_a_mount_in_another_namespace_follows_a_rename_by_another_mount(mounts, 
         with contextlib.suppress(InterruptedError):
             assert not (second / "data/old").exists()
         assert not (second / "data/old").exists()
+        container.communicate(b"\n")
+    assert container.returncode == 0
+
+
+@pytest.fixture
+def covered_file(mounts, mount_volume, tmp_path):
+    """A file of the second mount, on which a local file is mounted."""
+    (tmp_path / "local").write_text("local")
+    (mounts[0] / "file").write_text("shared")
+    run_command("mount", "--bind", tmp_path / "local", mounts[1] / "file")
+    return mounts[1] / "file"
+
+
+@pytest.mark.parametrize("replace_program", [None, crash_and_restart, upgrade_mount])
+def test_a_mount_on_a_file_survives_a_rename_by_another_mount(mounts, covered_file, replace_program):
+    first, second = mounts
+    (first / "file").rename(first / "renamed")
+    if replace_program:
+        replace_program(second)
+    with expect_errno(errno.ENOMEM):
+        covered_file.write_text("lost")
+    (first / "file").touch()
+    with expect_errno(errno.ENOMEM):
+        covered_file.write_text("lost")
+    (first / "renamed").rename(first / "file")
+    assert covered_file.read_text() == "local"
+    (first / "file").rename(first / "renamed")
+    run_command("umount", covered_file)
+    assert not covered_file.exists()
+
+
+def test_a_mount_on_a_file_ends_when_another_mount_removes_the_file(mounts, covered_file):
+    (mounts[0] / "file").unlink()
+    assert not covered_file.exists()
+    assert list_mount_points(mounts[1]) == []
+
+
+def test_a_mount_on_a_file_in_another_namespace_survives_a_rename(mounts):
+    first, second = mounts
+    (second / "file").touch()
+    script = 'mount --bind /dev/null "$0" && echo && read line && test -c "$0"'
+    command = ["unshare", "--mount", "sh", "-c", script, second / "file"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as container:
+        assert container.stdout.readline() == b"\n"
+        (first / "file").rename(first / "renamed")
+        with expect_errno(errno.ENOMEM):
+            (second / "file").stat()
+        (first / "renamed").rename(first / "file")
         container.communicate(b"\n")
     assert container.returncode == 0
