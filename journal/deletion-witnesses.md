@@ -33,6 +33,8 @@ and one of those servers would have shown it. A deposed leader of the manager is
   admitted after a quorum of the others, or all witnesses, have answered.
 - **Shrinking to three of five** would let two further faults stop deletions that Raft survives, just after the first two servers had returned. The list keeps five domains.
 - **Drained servers** stayed witnesses. A tester (a model) drained and stopped three of ten in five racks, which suspended deletions. A drain now ends only once the server has left the list.
+- **A rolled-back witness** forgot its fence. Its drives ended the superseded manager once they had loaded, but a poll before that cost 23 of 60 files.
+  The fence is now one of the commit marks on the drives, which needs no new field in the superblock, and a witness answers only after it has read them.
 - **A fence cannot expire.** A killed recovery may have started a replica. The next command lifts the fence once it has asked every server that was to get one.
 
 ## Cost

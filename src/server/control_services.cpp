@@ -25,7 +25,7 @@ ControlServices::ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, 
                                                                     : metadata_.create_state_machine(replica);
           },
           complete_raft_options(std::move(raft_options))),
-      generations_(cluster_, engine, raft_, server_, seeds),
+      generations_(cluster_, engine, raft_, server_, seeds, *commit_marks_),
       directory_(cluster_, raft_, generations_, server_, std::move(seeds)),
       disk_monitor_(cluster_, engine, raft_, generations_),
       recovery_(cluster_, raft_, generations_, disk_monitor_, server_),

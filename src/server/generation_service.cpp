@@ -51,13 +51,19 @@ bool merge_witness_state(const proto::WitnessState& other, proto::WitnessState& 
   return has_later_set || has_later_fence;
 }
 
+CommitMark make_fence_mark(const proto::WitnessState& state) {
+  return {.replica_id = ~state.lineage_id(), .term = state.fence().first_term()};
+}
+
 }  // namespace
 
 GenerationService::GenerationService(ClusterClient& cluster, KeyValueEngine& engine, RaftHost& raft,
-                                     proto::ServerRecord server, std::vector<Address> seeds)
+                                     proto::ServerRecord server, std::vector<Address> seeds,
+                                     CommitMarkTable& commit_marks)
     : cluster_(cluster),
       engine_(engine),
       raft_(raft),
+      commit_marks_(commit_marks),
       server_(std::move(server)),
       seeds_(std::move(seeds)),
       service_(cluster.get_endpoint()) {
@@ -137,8 +143,23 @@ void GenerationService::update_witness_state(const proto::WitnessState& state) {
   } else if (!merge_witness_state(state, witness_state_)) {
     return;
   }
+  if (witness_state_.has_fence()) commit_marks_.advance_mark(make_fence_mark(witness_state_));
   is_store_synchronized_ = false;
   scope_.spawn(write_store());
+}
+
+bool GenerationService::restore_fence_from_drives() {
+  const CommitMark own_mark = make_fence_mark(witness_state_);
+  const std::optional<CommitMark> drive_mark = commit_marks_.find_loaded_mark(own_mark.replica_id);
+  if (!drive_mark) return false;
+  if (drive_mark->term > own_mark.term) {
+    proto::WitnessState state = witness_state_;
+    state.mutable_fence()->set_first_term(drive_mark->term);
+    update_witness_state(state);
+  } else if (drive_mark->term < own_mark.term) {
+    commit_marks_.advance_mark(own_mark);
+  }
+  return true;
 }
 
 Task<> GenerationService::write_store() {

@@ -17,7 +17,7 @@ class GenerationService {
   using Addresses = google::protobuf::RepeatedPtrField<std::string>;
 
   GenerationService(ClusterClient& cluster, KeyValueEngine& engine, RaftHost& raft, proto::ServerRecord server,
-                    std::vector<Address> seeds);
+                    std::vector<Address> seeds, CommitMarkTable& commit_marks);
 
   // Reads the stored generations, and asks other servers for theirs. Call it before `raft` starts.
   Task<Status> load_generations();
@@ -42,6 +42,9 @@ class GenerationService {
   // Takes the parts of `state` that are later than its own, or all of it for another lineage, and starts to store them.
   // They are durable once synchronize_store() has succeeded.
   void update_witness_state(const proto::WitnessState& state);
+  // Takes a later fence from the data drives, which keep it if the store is rolled back. Returns false until they have
+  // been read.
+  bool restore_fence_from_drives();
   uint64_t get_durable_witness_set_version() const { return durable_witness_set_version_; }
   // For a message that has its sender's `lineage_id`.
   bool is_from_other_lineage(const auto& message) const {
@@ -78,6 +81,7 @@ class GenerationService {
   ClusterClient& cluster_;
   KeyValueEngine& engine_;
   RaftHost& raft_;
+  CommitMarkTable& commit_marks_;
   const proto::ServerRecord server_;
   std::vector<Address> seeds_;  // Without this server.
   std::map<RaftGroupId, proto::RaftGeneration> generations_;

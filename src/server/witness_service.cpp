@@ -49,6 +49,8 @@ Task<Result<PollWitness::Response>> WitnessService::answer_poll(PollWitness::Req
     co_return make_error(ErrorCode::kInvalidArgument, "server_id is {}, but this is server {}", request.server_id(),
                          server_id_);
   }
+  if (!generations_.restore_fence_from_drives())
+    co_return Status(ErrorCode::kUnavailable, "the witness has not yet read its data drives");
   PollWitness::Response response;
   response.set_verdict(decide_verdict(request));
   response.set_incarnation(incarnation_);

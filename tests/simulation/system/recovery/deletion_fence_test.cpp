@@ -148,6 +148,33 @@ TEST_P(SupersededHalfTest, FilesThatAreDeletedThereKeepTheirPieces) {
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
 }
 
+TEST(DeletionFenceTest, AWitnessWhoseDirectoryIsRolledBackKeepsItsFence) {
+  RecoveryFixture fixture(make_options(14));
+  write_files(fixture);
+  const std::vector<ServerId> lost_servers = choose_lost_servers(fixture, 7);
+  fixture.crash_servers(lost_servers);
+  std::vector<ServerId> fenced_servers = fixture.list_running_servers();
+  const ServerId restored_id = fenced_servers.back();
+  const SimulatedKeyValueEngine old_disk = fixture.cluster.get_server(restored_id).engine;
+  ASSERT_OK(fixture.recover_quorum());
+  fixture.run_for(2s);
+  fixture.crash_servers(fenced_servers);
+  fenced_servers.pop_back();
+  fixture.start_servers(lost_servers);
+  fixture.run_for(30s);
+  TestClient client(fixture.cluster);
+  for (int index = 0; index < kFileCount; ++index) ASSERT_OK(client.remove(std::to_string(index)));
+
+  fixture.cluster.get_server(restored_id).engine.restore(old_disk);
+  // The server is polled while its drives are still loading.
+  for (const auto& drive : fixture.cluster.get_server(restored_id).drives) drive->set_speed({.bandwidth = 100 * kKiB});
+  fixture.start_servers({restored_id});
+  fixture.run_for(1min);
+  fixture.start_servers(fenced_servers);
+  fixture.run_for(30s);
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
 TEST(DeletionFenceTest, ARecoveryOnAMinorityOfTheFailureDomainsRequiresForce) {
   RecoveryFixture fixture(make_options(14));
   write_files(fixture);
