@@ -57,8 +57,13 @@ A failover that leaves the session valid keeps the epoch, because the watches pa
 Six untraced processes on three mounts need 5 to 28 s for 36 interleaved writes of 1,000 bytes. That looked like a deadlock in the new query of the extents, but 0.3.0 needs 10 to 20 s too. By reading, a thread that waits for the inode's lock
 keeps the timed range lock of its previous write for 2 s. The search did find a possible deadlock: the query for the last block depends on the whole tail, so the tail's lease is now kept during it.
 
-Two weaknesses remain, both only for an uninspected `RWF_APPEND`, and neither replaces data. A reader can see the new size and zeros while the append is in progress. And a punched hole
-changes no counter, so a range that another client writes and punches during the call is accepted. A counter would need a new field in the log.
+The argument had two gaps. A range that another client wrote and punched during the call counted as a hole, so a punch now raises the truncation count and ends the epoch.
+And the reply to a write that another client has truncated gives the kernel a size from the earlier epoch. A fuzzer saw an append land there once in 4,000 rounds. The first fix
+refused all holes until the next pruning. By reading, a pruning that already waits for that write's inode lock undid it, so `AppendOffsets` now marks the offset itself for as long as it is possible.
+
+One weakness remains, only for an uninspected `RWF_APPEND`: a reader can see the new size and zeros while the append is in progress. The mount cannot avoid that. `fuse_write_flags`
+gives the append and the positional write the same request, so both get the same answer: the end of the file corrupts the second, and an error fails the fio job above.
+Delaying the extension until the write has ended is the deadlock of the table's second row.
 
 Three alternating runs on a host with a load average of 56 to 67 on 32 cores, in operations a second. Only the first row's difference and the errors exceed the noise.
 
@@ -71,8 +76,14 @@ Three alternating runs on a host with a load average of 56 to 67 on 32 cores, in
 ## `RWF_NOAPPEND`
 
 The search of the submissions ignored this flag, and the sizes were pruned only for descriptors without `O_APPEND`. So an asynchronous write into any range that another client had appended since this
-mount's last append was appended, however much later. Both are fixed. It still is if its submission is gone and it arrives before the pruning. `fuse_write_flags` sends only `f_flags` and the
-sync flags, so that request equals one of an ordinary append, whose submitter can have returned too (first row above). An error would fail contended `O_APPEND` writes of io_uring and of untraced callers.
+mount's last append was appended, however much later. Both are fixed. If its submission is gone and it arrives before the pruning, its request equals
+one of an ordinary append, because `fuse_write_flags` sends only `f_flags` and the sync flags.
+
+| Option for that request | Verdict |
+| --- | --- |
+| Append | The earlier design. A wrong answer for `RWF_NOAPPEND`. |
+| Fail unless its offset is the end of the file | Every contended `write` through `O_APPEND` would fail on a mount that may not trace, and in 32-bit programs. |
+| **The same, only if the kernel has the flag and the thread is traced and shows no matching call** | Chosen. The price is `EIO` for a contended io_uring append whose entry was reused. An untraced caller still appends, which `-o unprivileged` accepts explicitly. |
 
 ## Writes that are split inside a block
 

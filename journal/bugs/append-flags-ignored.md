@@ -24,3 +24,5 @@
 - **Tests.** `test_asynchronous_appends.py`. Four of its five cases fail without the fix, and the fifth checks that other writes do not append.
 - **Regression**, found by a tester (a model). In 0.3.0 that error also failed [disjoint writes to a new file](../caller-inspection.md#disjoint-writes-to-a-new-file). They now succeed if their range is a hole.
   Tests: `test_two_mounts_write_disjoint_ranges_of_a_new_file`, `PossibleAppendTest`.
+- **Last cases.** `RWF_NOAPPEND` with a reused entry appended, and an ambiguous append could fill a punched hole or land at the end of a truncated write. All now give `EIO`.
+  Tests: `test_a_write_with_the_no_append_flag_whose_entry_is_reused_never_appends` and `FillsNoHoleThatAnotherClientHasPunched`, which fail without the fixes, and `AppendOffsetsTest`.

@@ -26,9 +26,19 @@ void AppendOffsets::add(uint64_t offset) {
   untracked_generation_ = generation_;
 }
 
+void AppendOffsets::add_truncated_end(uint64_t offset) {
+  add(offset);
+  truncated_ends_.insert(offset);
+}
+
+void AppendOffsets::prune_truncated_ends() {
+  std::erase_if(truncated_ends_, [this](uint64_t offset) { return !contains(offset); });
+}
+
 void AppendOffsets::remove_below(uint64_t offset) {
   generations_.erase(generations_.begin(), generations_.lower_bound(offset));
   if (untracked_end_ <= offset) untracked_end_ = 0;
+  prune_truncated_ends();
 }
 
 uint64_t AppendOffsets::mark_current(uint64_t min_size, uint64_t max_size) {
@@ -43,6 +53,7 @@ uint64_t AppendOffsets::mark_current(uint64_t min_size, uint64_t max_size) {
 void AppendOffsets::remove_outdated(uint64_t generation) {
   std::erase_if(generations_, [generation](const auto& entry) { return entry.second < generation; });
   if (untracked_generation_ < generation) untracked_end_ = 0;
+  prune_truncated_ends();
 }
 
 }  // namespace dcfs::fuse

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 
 namespace dcfs::fuse {
 
@@ -20,7 +21,12 @@ class AppendOffsets {
   // True if a possible offset is below `min_size` or above `max_size`.
   bool has_offset_outside(uint64_t min_size, uint64_t max_size) const;
 
+  // True if `offset` is possible, and is the end of a write that another client truncated before its reply.
+  bool is_truncated_end(uint64_t offset) const { return truncated_ends_.contains(offset); }
+
   void add(uint64_t offset);
+  // Adds the end of such a write. The reply gives the kernel that size, which the truncated file may never have.
+  void add_truncated_end(uint64_t offset);
   void remove_below(uint64_t offset);
 
   // The cached size is now between `min_size` and `max_size`. Returns the argument for remove_outdated(), which must be
@@ -31,6 +37,9 @@ class AppendOffsets {
  private:
   friend class StateSerializer;
 
+  void prune_truncated_ends();
+
+  std::set<uint64_t> truncated_ends_;
   uint64_t generation_ = 0;
   std::map<uint64_t, uint64_t> generations_;  // By offset, the last generation in which it was a possible cached size.
   // The map has a maximum size. Offsets below `untracked_end_` were evicted from it, and all count as possible.

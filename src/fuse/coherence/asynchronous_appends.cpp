@@ -54,23 +54,26 @@ Task<Result<WritePlacement>> AsynchronousAppends::Write::find_placement(Transfer
     transfer.appended_length = previous->appended_length + previous->length;
     placement_ = kAtEnd;
   } else if (transfer.flags & O_APPEND) {
-    placement_ = co_await find_placement_with_append_flag(transfer, std::move(payload), workers);
+    placement_ = co_await find_placement_with_append_flag(transfer, std::move(payload), known_size, workers);
   } else {
     DCFS_CO_ASSIGN_OR_RETURN(
         placement_, co_await find_placement_without_append_flag(transfer, std::move(payload), known_size, workers));
     if (placement_ == kUnknown && previous_) DCFS_CO_RETURN_IF_ERROR((co_await previous_->wait()).status);
   }
   if (placement_ == kAtOffset) outcome_.set({});
-  transfer.flags = placement_ == kAtEnd ? transfer.flags | O_APPEND : transfer.flags & ~O_APPEND;
+  const bool is_append = placement_ == kAtEnd || placement_ == kUnconfirmedAppend;
+  transfer.flags = is_append ? transfer.flags | O_APPEND : transfer.flags & ~O_APPEND;
   co_return placement_;
 }
 
 Task<WritePlacement> AsynchronousAppends::Write::find_placement_with_append_flag(Transfer& transfer, Buffer payload,
+                                                                                 std::optional<uint64_t> known_size,
                                                                                  Semaphore& workers) {
   const bool continues_overwrite = is_continuation(std::exchange(appends_.unfinished_overwrite_, {}), transfer);
   const bool may_append =
       !continues_overwrite && (arrived_at_append_offset_ || offsets_.is_within_bounds(transfer.offset));
-  const std::optional<bool> is_append = co_await inspect_append_flag(transfer, /*may_have_returned=*/false, workers);
+  const std::optional<bool> is_append =
+      co_await inspect_append_flag(transfer, /*may_have_returned=*/transfer.offset != known_size, workers);
   if (is_append != false && try_continue_last_append(transfer)) co_return kAtEnd;
   SubmittedWrites submitted;
   if (!is_append && may_append) submitted = co_await inspect_submissions(transfer, std::move(payload), workers);
@@ -80,7 +83,7 @@ Task<WritePlacement> AsynchronousAppends::Write::find_placement_with_append_flag
   }
   appends_.last_append_.reset();
   begin_append(transfer, submitted.max_append_length);
-  co_return kAtEnd;
+  co_return submitted.is_submission_gone&& supports_no_append_flag() ? kUnconfirmedAppend : kAtEnd;
 }
 
 Task<Result<WritePlacement>> AsynchronousAppends::Write::find_placement_without_append_flag(

@@ -12,14 +12,16 @@ namespace dcfs::fuse {
 enum class WritePlacement : uint8_t {
   kAtOffset,
   kAtEnd,
-  kUnknown,  // Either of the two, so the request may succeed only if its offset is the end of the file.
+  kUnknown,            // Either of the two, so the request may succeed only if its offset is the end of the file.
+  kUnconfirmedAppend,  // Like kUnknown, for a descriptor with O_APPEND. It runs as an append, and never fills a hole.
 };
 
 // Recognizes the appends through one descriptor, and their parts.
 //
 // A request has the flags of its descriptor, but not those of its call. Without O_APPEND, the requests of a call with
-// RWF_APPEND equal those of a write at the kernel's cached size, where another client may have appended since. The
-// kernel runs one append at a time on an inode, but sends all parts of an asynchronous call at once.
+// RWF_APPEND equal those of a write at the kernel's cached size, where another client may have appended since. With
+// O_APPEND, those of a call with RWF_NOAPPEND at that size equal those of an append. The kernel runs one append at a
+// time on an inode, but sends all parts of an asynchronous call at once.
 class AsynchronousAppends {
   // What a request passes to the request of its thread that starts at its end.
   struct Outcome {
@@ -37,7 +39,7 @@ class AsynchronousAppends {
     Write& operator=(const Write&) = delete;
     ~Write();
 
-    // Inspects the caller if necessary, and sets O_APPEND in `transfer.flags` only for kAtEnd. Waits for the earlier
+    // Inspects the caller if necessary, and sets O_APPEND in `transfer.flags` only for an append. Waits for the earlier
     // parts of a possible append, and fails if one of them has failed. `known_size` is the client's size of the file.
     Task<Result<WritePlacement>> find_placement(Transfer& transfer, Buffer payload, std::optional<uint64_t> known_size,
                                                 Semaphore& workers);
@@ -50,7 +52,8 @@ class AsynchronousAppends {
     void record_failure(const Status& status);
 
    private:
-    Task<WritePlacement> find_placement_with_append_flag(Transfer& transfer, Buffer payload, Semaphore& workers);
+    Task<WritePlacement> find_placement_with_append_flag(Transfer& transfer, Buffer payload,
+                                                         std::optional<uint64_t> known_size, Semaphore& workers);
     Task<Result<WritePlacement>> find_placement_without_append_flag(Transfer& transfer, Buffer payload,
                                                                     std::optional<uint64_t> known_size,
                                                                     Semaphore& workers);

@@ -312,7 +312,8 @@ Task<> CachedSizes::prepare_write_reply(InodeId inode, pid_t thread, Range range
   const std::shared_ptr<File> file = files_.at(inode);
   for (std::optional<uint64_t> size; size != std::min(end, get_size(inode).value_or(end)) ||
                                      !file->lowering_threads.empty() || file->zeroed_offset;) {
-    if (shrink_count < file->shrink_count) co_await increase_kernel_size(inode);
+    if (shrink_count < file->shrink_count && (co_await increase_kernel_size(inode)).value_or(end) < end)
+      file->append_offsets.add_truncated_end(end);
     co_await wait_until_replies_applied(file->lowering_threads, has_dropped_pages);
     size = std::min(end, get_size(inode).value_or(end));
     // If another client has shrunk the file since the call began, the reply makes the kernel's size too large.
@@ -438,7 +439,7 @@ void CachedSizes::record_write(InodeId inode, uint64_t end, bool may_append) {
   file->append_offsets.remove_below(end);
   if (may_raise_size || may_append) file->append_offsets.add(end);
   // Another client has truncated the file since this write, whose reply still raises the kernel's size.
-  if (end > get_size(inode)) file->min_epoch_offset = UINT64_MAX;
+  if (end > get_size(inode)) file->append_offsets.add_truncated_end(end);
   start_pruning_append_offsets(inode, file);
 }
 
@@ -472,7 +473,7 @@ bool CachedSizes::has_writer(InodeId inode) const {
 
 std::optional<SizeEpoch> CachedSizes::get_offset_epoch(InodeId inode, uint64_t offset) const {
   const File& file = *files_.at(inode);
-  return offset >= file.min_epoch_offset ? file.epoch : std::nullopt;
+  return offset >= file.min_epoch_offset && !file.append_offsets.is_truncated_end(offset) ? file.epoch : std::nullopt;
 }
 
 void CachedSizes::update_epoch(InodeId inode, File& file) {

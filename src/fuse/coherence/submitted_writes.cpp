@@ -110,7 +110,8 @@ uint64_t match_write(const Transfer& transfer, const Buffer& payload, const Tran
 
 SubmittedWrites find_submitted_writes(const Transfer& transfer, const Buffer& payload) {
   const Result<SystemCall> system_call = get_system_call(transfer.thread_id);
-  if (!system_call.is_ok()) return {};
+  if (!system_call.is_ok()) return {.is_submission_gone = system_call.get_code() == ErrorCode::kUnavailable};
+  if (system_call->is_32_bit_write_without_flags()) return {};
   if (is_splice_to_file(transfer, *system_call)) return {.has_positional_write = true};
   SubmittedWrites found;
   for (TransferCall& call : list_writes(transfer.thread_id, *system_call)) {
@@ -122,6 +123,7 @@ SubmittedWrites find_submitted_writes(const Transfer& transfer, const Buffer& pa
       return {.has_positional_write = true};
     }
   }
+  found.is_submission_gone = found.max_append_length == 0;
   return found;
 }
 

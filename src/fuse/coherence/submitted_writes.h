@@ -11,6 +11,7 @@ namespace dcfs::fuse {
 struct SubmittedWrites {
   bool has_positional_write = false;  // One writes these bytes at this offset, or the thread splices to the file.
   uint64_t max_append_length = 0;     // Of the appends that start with these bytes.
+  bool is_submission_gone = false;    // The thread can be traced, but shows no call that can have sent the request.
 };
 
 // Blocks like get_call_segments(). Finds nothing if the thread cannot be traced.

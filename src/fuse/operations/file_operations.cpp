@@ -277,7 +277,7 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
         placement, co_await write.find_placement(transfer, payload.data, state_.sizes.get_size(transfer.inode),
                                                  inspection_workers_));
   }
-  const bool is_append = placement == WritePlacement::kAtEnd;
+  const bool is_append = (transfer.flags & O_APPEND) != 0;
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle, co_await get_write_handle(transfer.inode, handle, is_append));
   transfer.extends_watched_file =
       file_system_.is_size_watched(transfer.inode) && transfer.get_end() > file_system_.get_known_size(transfer.inode);
@@ -296,10 +296,11 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
   const bool is_exclusive = is_append && transfer.call && transfer.call->is_ok() && (*transfer.call)->is_write;
   const auto exclusive_request =
       state_.split_io_tracker.record_exclusive_request(is_exclusive ? transfer.inode : 0, transfer.thread_id);
-  const FileWriteOptions options{.is_synchronous = (transfer.flags & O_DSYNC) != 0,
-                                 .must_clear_set_id = payload.must_clear_set_id,
-                                 .must_start_at_end = placement == WritePlacement::kUnknown,
-                                 .offset_epoch = transfer.offset_epoch};
+  const FileWriteOptions options{
+      .is_synchronous = (transfer.flags & O_DSYNC) != 0,
+      .must_clear_set_id = payload.must_clear_set_id,
+      .must_start_at_end = placement == WritePlacement::kUnknown || placement == WritePlacement::kUnconfirmedAppend,
+      .offset_epoch = transfer.offset_epoch};
   DCFS_CO_ASSIGN_OR_RETURN(const uint64_t offset, co_await state_.split_io_tracker.write(
                                                       write_handle, transfer.offset, std::move(payload.data), call,
                                                       options, &in_flight_request, std::move(caller)));

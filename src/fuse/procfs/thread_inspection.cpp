@@ -1,6 +1,7 @@
 #include "fuse/procfs/thread_inspection.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -14,6 +15,7 @@
 #include <iterator>
 #include <sstream>
 
+#include "common/files.h"
 #include "common/inode_number.h"
 #include "fuse/procfs/caller_inspector.h"
 
@@ -210,6 +212,21 @@ bool SystemCall::is_splice() const {
   return !is_in_io_uring_worker && (number == SYS_sendfile || number == SYS_splice || number == SYS_copy_file_range);
 }
 
+bool SystemCall::is_32_bit_write_without_flags() const {
+  constexpr std::array<int64_t, 3> kNumbers{4, 146, 181};  // They are equal on i386 and ARM.
+  return is_32_bit && !is_in_io_uring_worker && std::ranges::count(kNumbers, number) > 0;
+}
+
+bool supports_no_append_flag() {
+  static const bool is_supported = [] {
+    const UniqueDescriptor file(memfd_create("dcfs-probe", MFD_CLOEXEC));
+    char byte = 0;
+    const iovec vector{&byte, 1};
+    return pwritev2(file.get(), &vector, 1, 0, kNoAppendFlag) == 1 || errno != EOPNOTSUPP;
+  }();
+  return is_supported;
+}
+
 Result<SystemCall> get_system_call(uint64_t thread_id) {
   std::string text = read_thread_file(thread_id, "syscall");
   if (text.empty()) return make_error(ErrorCode::kNotPermitted, "thread {} cannot be traced", thread_id);
@@ -217,7 +234,7 @@ Result<SystemCall> get_system_call(uint64_t thread_id) {
   char* position = text.data();
   SystemCall call{.number = std::strtoll(position, &position, 10)};
   for (uint64_t& value : call.arguments) value = std::strtoull(position, &position, 16);
-  std::ignore = std::strtoull(position, &position, 16);  // The stack pointer.
+  call.is_32_bit = std::strtoull(position, &position, 16) <= UINT32_MAX;  // The stack pointer.
   // The workers of io_uring inherit the registers of their creator, but have no program counter.
   call.is_in_io_uring_worker = std::strtoull(position, &position, 16) == 0;
   return call;

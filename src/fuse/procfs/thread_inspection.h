@@ -72,10 +72,13 @@ std::optional<uint64_t> get_file_size_limit(uint64_t thread_id);
 struct SystemCall {
   // True for sendfile(2), splice(2) and copy_file_range(2).
   bool is_splice() const;
+  // True for write(2), writev(2) and pwrite(2) of a 32-bit program.
+  bool is_32_bit_write_without_flags() const;
 
   int64_t number = 0;
   std::array<uint64_t, 6> arguments{};
   bool is_in_io_uring_worker = false;  // The other fields are then meaningless.
+  bool is_32_bit = false;
 };
 
 // Where a thread sleeps.
@@ -86,6 +89,8 @@ enum class WaitSite : uint8_t {
 };
 
 inline constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+// Probes the kernel, because a distribution may have backported the flag.
+bool supports_no_append_flag();
 
 // A call of the read(2) or write(2) family.
 struct TransferCall {

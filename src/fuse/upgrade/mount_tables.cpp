@@ -100,6 +100,8 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
       // CachedSizes::update() repeats an unfinished lowering if the maximum exceeds the size.
       uint64_t max_size =
           file->running_lowering_count > 0 || !file->late_writes.empty() ? kMaxFileSize : file->max_size;
+      // The new process does not get the truncated ends, so no write may fill a hole until it has pruned the offsets.
+      if (!file->append_offsets.truncated_ends_.empty()) file->min_epoch_offset = UINT64_MAX;
       transfer(file->min_size, max_size, file->append_offsets, file->reference_count, file->may_exceed_max_size,
                file->replied_threads, file->locking_thread, file->epoch, file->min_epoch_offset, file->zeroed_offset);
       if (is_loading()) file->max_size = max_size;

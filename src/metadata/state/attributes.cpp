@@ -24,7 +24,7 @@ Status change_contents(Update& update, proto::InodeRecord& inode, const proto::S
   if (request.has_punch_hole())
     discard_range(update, inode, Range::from_proto(request.punch_hole()).intersect({0, old_size}));
   attributes.set_size(new_size);
-  if (request.has_size() && update.get_format_version() > 1) {
+  if ((request.has_size() && update.get_format_version() > 1) || request.counts_as_truncation()) {
     attributes.set_truncation_count(attributes.truncation_count() + 1);
   }
   attributes.set_modification_time_ns(update.get_time_ns());

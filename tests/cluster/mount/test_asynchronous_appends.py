@@ -213,3 +213,32 @@ def test_an_asynchronous_write_with_the_no_append_flag_overwrites_an_append_of_a
         for offset in (4, 8):
             assert write(descriptor, bytearray(b"cc"), offset, RWF_NOAPPEND) == 2
     assert (first / "log").read_bytes() == b"aaaaccbbccbb"
+
+
+@pytest.mark.skipif(KERNEL_VERSION < [6, 9], reason="needs RWF_NOAPPEND")
+def test_a_write_with_the_no_append_flag_whose_entry_is_reused_never_appends(cluster, mounts):
+    first, second = mounts
+    ring, record = Ring(4), bytearray(b"cc")
+    with open_descriptor(second / "log", os.O_CREAT | os.O_WRONLY | os.O_APPEND) as descriptor:
+        assert write_with_io_uring(descriptor, bytearray(b"aaaa"), 0, 0) == 4
+        os.fsync(descriptor)
+        with pause_mount(cluster, second):
+            with open(first / "log", "ab") as file:
+                file.write(b"bbbb")
+            ring.submit_write(descriptor, record, 4, RWF_NOAPPEND)
+            ring.erase_entries()
+            time.sleep(0.2)
+        result = ring.wait_for_result()
+    assert (result, (first / "log").read_bytes()) in [(-errno.EIO, b"aaaabbbb"), (2, b"aaaaccbb")]
+
+
+def test_an_uncontended_large_append_succeeds_although_its_entry_is_reused(cluster, mounts):
+    ring, record = Ring(4), bytearray(make_data(3 * MIB + 1, seed=1))
+    with open_descriptor(mounts[0] / "log", os.O_CREAT | os.O_WRONLY | os.O_APPEND) as descriptor:
+        assert write_with_io_uring(descriptor, bytearray(b"a"), 0, 0) == 1
+        for _ in range(2):
+            with pause_mount(cluster, mounts[0]):
+                ring.submit_write(descriptor, record, 0)
+                ring.erase_entries()
+            assert ring.wait_for_result() == len(record)
+    assert hash((mounts[1] / "log").read_bytes()) == hash(b"a" + bytes(record) * 2)

@@ -93,6 +93,20 @@ TEST_F(AppendDetectionTest, TheNoAppendFlagOfASubmissionOverridesTheDescriptor) 
   EXPECT_EQ(*find_placement(kOldSize, O_APPEND), kAtEnd);
 }
 
+TEST_F(AppendDetectionTest, AnAppendWhoseSubmissionIsGoneIsUnconfirmed) {
+  caller_.add_descriptor(1, kInode + 1);
+  for (const int64_t number : {SYS_write, SYS_io_getevents}) {
+    caller_.set_call(number, {1, get_address(buffer_.data()), buffer_.size()});
+    EXPECT_EQ(*find_placement(kOldSize, O_APPEND), supports_no_append_flag() ? kUnconfirmedAppend : kAtEnd) << number;
+  }
+}
+
+TEST_F(AppendDetectionTest, APlainWriteOfA32BitProgramAppends) {
+  constexpr int64_t k32BitWriteNumber = 4;
+  caller_.set_call(k32BitWriteNumber, {kDescriptor});
+  EXPECT_EQ(*find_placement(kOldSize, O_APPEND), kAtEnd);
+}
+
 TEST_F(AppendDetectionTest, ThePartAfterAFailedAmbiguousOneFailsUnlessTheCallIsRepeated) {
   const Status failure(ErrorCode::kIoError, "the size has changed");
   EXPECT_EQ(*find_placement(kOldSize, 0, failure), kUnknown);
@@ -116,6 +130,19 @@ TEST(AppendOffsetsTest, KeepsTheSizesSinceTheStartOfAGeneration) {
   offsets.remove_outdated(next_generation);
   EXPECT_TRUE(offsets.contains(5) && offsets.contains(10'000) && offsets.is_within_bounds(10));
   EXPECT_FALSE(offsets.contains(0) || offsets.contains(10));
+}
+
+TEST(AppendOffsetsTest, KeepsATruncatedEndWhileTheKernelMayHaveThatSize) {
+  AppendOffsets offsets(0);
+  // This pruning waits for the inode's lock, which the truncated write releases after its reply.
+  const uint64_t generation = offsets.mark_current(0, 0);
+  offsets.add_truncated_end(100);
+  offsets.remove_outdated(generation);
+  offsets.add(500);
+  offsets.remove_outdated(offsets.mark_current(0, 500));
+  EXPECT_TRUE(offsets.is_truncated_end(100));
+  offsets.remove_outdated(offsets.mark_current(500, 500));
+  EXPECT_FALSE(offsets.is_truncated_end(100));
 }
 
 }  // namespace

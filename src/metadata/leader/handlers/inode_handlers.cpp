@@ -9,6 +9,13 @@
 #include "metadata/state/attributes.h"
 #include "metadata/state/locks.h"
 
+namespace dcfs::features {
+
+// A punched hole raises the file's `truncation_count`. While that count is unchanged, no data becomes a hole.
+inline constexpr Feature kCountedPunches{4};
+
+}  // namespace dcfs::features
+
 namespace dcfs::metadata {
 namespace {
 
@@ -128,6 +135,8 @@ Response<proto::SetAttributes> handle_request(Leadership& leadership, const prot
             co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, request.header().session_id()));
         proto::ShardCommand command = make_command(request.header());
         *command.mutable_set_attributes() = request;
+        command.mutable_set_attributes()->set_counts_as_truncation(request.has_punch_hole() &&
+                                                                   leadership.has_feature(features::kCountedPunches));
         if (changes_contents(request)) {
           const SessionId session_id = request.header().session_id();
           DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, request.inode_id(), session_id));

@@ -275,6 +275,16 @@ TEST_F(PossibleAppendTest, FillsNoHoleAfterATruncation) {
   EXPECT_EQ(write_at_old_size(100).get_code(), ErrorCode::kIoError);
 }
 
+TEST_F(PossibleAppendTest, FillsNoHoleThatAnotherClientHasPunched) {
+  ASSERT_TRUE(other_client_.write(other_handle_, kFileSize, std::string(kFileSize, 'x')).is_ok());
+  proto::SetAttributes::Request punch;
+  punch.set_inode_id(file_.attributes.inode_id());
+  punch.mutable_punch_hole()->set_begin(kFileSize);
+  punch.mutable_punch_hole()->set_end(2 * kFileSize);
+  ASSERT_TRUE(other_client_.run([&](FileSystem& files) { return files.set_attributes(punch); }).is_ok());
+  EXPECT_EQ(write_at_old_size(100).get_code(), ErrorCode::kIoError);
+}
+
 TEST_F(PossibleAppendTest, FillsNoHoleAfterAnExpiryOfTheSession) {
   set_servers_paused(true);
   cluster_.get_simulator().run_for(5s);
