@@ -53,7 +53,7 @@ struct CorePartition {
 };
 
 Result<CorePartition> partition_cores(const FullServerOptions& options) {
-  constexpr uint64_t kReadRatePerCore = kGiB;
+  constexpr uint64_t kReadRatePerCore = 576 * kMiB;
   const CoreList cores = list_available_cores();
   if (cores.size() < options.core_count + 2) {
     return make_error(ErrorCode::kInvalidArgument, "--cores {} needs 2 more cores for the load, but {} are available",
@@ -101,7 +101,7 @@ class Benchmark {
   }
 
   Result<Record> run_phases() {
-    Record record;
+    Record record{.reader_core_count = cores_.readers.size(), .peer_core_count = cores_.others.size()};
     DCFS_RETURN_IF_ERROR(start_readers());
     DCFS_ASSIGN_OR_RETURN(record.healthy, measure_phase("healthy"));
     manager_.run_function(&SyntheticManager::start_rebuild);
@@ -166,8 +166,13 @@ class Benchmark {
     run_.wait_until([] { return false; }, run_.get_seconds() + to_seconds(delay));
     DCFS_RETURN_IF_ERROR(run_.get_status());
     DCFS_ASSIGN_OR_RETURN(const uint64_t rebuilt_bytes, manager_.run_task(&SyntheticManager::wait_for_heartbeat));
-    return Counters{run_.get_seconds(), rebuilt_bytes, server_->read_usage(),
-                    read_process_usage({::getpid()}).cpu_seconds};
+    Counters counters{run_.get_seconds(), rebuilt_bytes, server_->read_usage(),
+                      read_process_usage({::getpid()}).cpu_seconds};
+    for (auto& thread : readers_) {
+      thread.run_function(
+          [&](auto&) { counters.reader_cpu_seconds += to_seconds(Executor::get_current().get_cpu_time()); });
+    }
+    return counters;
   }
 
   const Scenario& scenario_;

@@ -13,6 +13,9 @@ namespace {
 
 constexpr double kBytesPerGb = 1e9;
 constexpr double kLostGb = 100'000;
+// Above these utilizations, the queues of the load generator are a large part of the latency or limit the rebuild.
+constexpr double kMaxReaderCoreUtilization = 0.7;
+constexpr double kMaxPeerCoreUtilization = 0.85;
 
 Json analyze_phase(const FullServerOptions& options, const Record& record, const Phase& phase) {
   const auto& [start, end] = phase;
@@ -27,14 +30,19 @@ Json analyze_phase(const FullServerOptions& options, const Record& record, const
   for (const auto& [time, latency] : record.reads) {
     if (is_in_phase(time) || is_in_phase(time + latency)) latencies.push_back(latency);
   }
+  const double device_cores = (end.server.device_cpu_seconds - start.server.device_cpu_seconds) / seconds;
+  const double load_cores = (end.load_cpu_seconds - start.load_cpu_seconds) / seconds;
+  const double reader_cores = (end.reader_cpu_seconds - start.reader_cpu_seconds) / seconds;
   return {{"seconds", seconds},
           {"read_gb_per_second", get_gb_per_second(record.reads, options.read_size)},
           {"written_gb_per_second", get_gb_per_second(record.writes, kLayout.piece_size)},
           {"rebuilt_gb_per_second", (end.rebuilt_bytes - start.rebuilt_bytes) / kBytesPerGb / seconds},
           {"read_latency", summarize_latencies(std::move(latencies))},
           {"server_cores", (end.server.cpu_seconds - start.server.cpu_seconds) / seconds},
-          {"device_cores", (end.server.device_cpu_seconds - start.server.device_cpu_seconds) / seconds},
-          {"load_cores", (end.load_cpu_seconds - start.load_cpu_seconds) / seconds}};
+          {"device_cores", device_cores},
+          {"load_cores", load_cores},
+          {"reader_core_utilization", reader_cores / record.reader_core_count},
+          {"peer_core_utilization", (load_cores - reader_cores + device_cores) / record.peer_core_count}};
 }
 
 }  // namespace
@@ -48,6 +56,8 @@ Json analyze_record(const FullServerOptions& options, const Record& record) {
               {"phases", {{"healthy", healthy}, {"rebuild", rebuild}}},
               {"server_max_resident_bytes", record.checkpoint.value_or(record.rebuild).end.server.max_resident_size},
               {"verified_tasks", record.verified_task_count},
+              {"is_load_generator_saturated", rebuild["reader_core_utilization"] > kMaxReaderCoreUtilization ||
+                                                  rebuild["peer_core_utilization"] > kMaxPeerCoreUtilization},
               {"p99_ratio", nullptr},
               {"cpu_seconds_per_rebuilt_gb", nullptr},
               {"cpu_seconds_per_rebuilt_gb_with_device", nullptr},
@@ -90,10 +100,14 @@ std::string format_full_server(const Json& report) {
   return text + fmt::format(
                     "\nReader p99, rebuild over healthy:        {}\n"
                     "CPU-s per rebuilt GB, beyond the reads:  {}, or {} with the device cores\n"
+                    "Load generator's utilization:            {} for readers, {} for peers and devices{}\n"
                     "Peak memory of the server:               {}\n"
                     "Projection: {} such survivors rebuild 100 TB in {} s.\n",
                     format_number(report["p99_ratio"]), format_number(report["cpu_seconds_per_rebuilt_gb"]),
                     format_number(report["cpu_seconds_per_rebuilt_gb_with_device"]),
+                    format_number(report["phases"]["rebuild"]["reader_core_utilization"]),
+                    format_number(report["phases"]["rebuild"]["peer_core_utilization"]),
+                    report["is_load_generator_saturated"].get<bool>() ? ". It limits this result." : "",
                     format_size(report["server_max_resident_bytes"]), report["survivors"].dump(),
                     format_number(report["projected_seconds_for_100_tb"]));
 }

@@ -13,7 +13,8 @@ struct Counters {
   double seconds = 0;
   uint64_t rebuilt_bytes = 0;
   ConfinedServer::Usage server;
-  double load_cpu_seconds = 0;  // Of the synthetic manager, servers and clients.
+  double load_cpu_seconds = 0;    // Of the synthetic manager, servers and clients.
+  double reader_cpu_seconds = 0;  // The part of `load_cpu_seconds` on the readers' cores.
 };
 
 struct Phase {
@@ -29,6 +30,8 @@ struct Record {
   std::vector<ReadSample> reads;
   std::vector<ReadSample> writes;
   uint64_t verified_task_count = 0;
+  size_t reader_core_count = 0;
+  size_t peer_core_count = 0;  // For the rest of the load, and for the device workers.
 };
 
 nlohmann::ordered_json analyze_record(const FullServerOptions& options, const Record& record);
