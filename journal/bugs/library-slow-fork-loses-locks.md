@@ -16,10 +16,12 @@ that cover no buffered write, because the `open` of a lock file would otherwise 
 two forks of 11 s, because its commit did not fit between them. A `fork` now waits up to 0.5 s for the commits that are due.
 
 **Cost:** Two renewals and those releases for such a `fork`, and up to 1 s in an outage. A process that is killed inside its `fork` delays others by up to 17 s instead of 3 s.
-`RenewSession` has a new field, which 0.2.0 ignores. A new leader does not know of the pause.
+`RenewSession` has a new field, which 0.2.0 ignores.
 
 **Tests:** `AnnouncedPauseTest`, `test_a_slow_fork_keeps_the_locks_of_the_parent`.
 
-**Open:** a `fork` of over 17 s, and one that meets a failover. No fix was tried for either. A longer limit would let a process that dies in its `fork` block others beyond the 25 s
-after which their calls fail. A new leader could learn of the pause only from the log, which would cost each `fork` two commits on each shard. The holder gets `EIO` in both cases.
-Expected failures: `ItKeepsItsBufferedWritesFor22Seconds` and `ItKeepsItsBufferedWritesThroughAFailover`.
+**Second fix:** A `fork` of over 17 s, or one that met a failover, still lost locks and buffered writes. A `fork` now commits all buffered writes first, and
+the writes of other threads are synchronous until it ends, so its duration no longer matters for data. The shard logs the pause, and a new leader honors it. An announcement
+waits for an election while servers answer. That costs a `fork` the commit and two log entries on each shard where it has locks or writers. Five tests of `AnnouncedPauseTest` failed before.
+
+**Not fixable:** locks in a `fork` of over 17 s. The process cannot send, so the shard cannot tell it from a crashed host, whose locks must end. Any limit has this case. The holder gets `EIO`.

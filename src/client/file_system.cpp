@@ -109,6 +109,7 @@ struct FileSystem::Components : client::SessionObserver {
   client::FileReader reader;
   client::OpenFileTable files;
   proto::ClientStatistics statistics;
+  bool is_pausing = false;
 };
 
 FileSystem::FileSystem(ClusterClient& cluster, FileSystemOptions options)
@@ -128,13 +129,13 @@ Task<Status> FileSystem::disconnect() {
 }
 
 Task<> FileSystem::set_pausing(bool is_pausing) {
-  if (is_pausing) {
-    // A write or a lease that remains only delays other clients until the pause has ended.
-    const TimePoint deadline = get_time() + timeouts::kStallTimeout;
-    co_await run_with_deadline(components_->files.finish_flushes(), deadline);
-    co_await run_with_deadline(components_->files.release_clean_leases(), deadline);
-  }
+  components_->is_pausing = is_pausing;
   co_await components_->sessions.set_pausing(is_pausing);
+  if (!is_pausing) co_return;
+  // After a timeout the writes remain buffered, and their handles report any loss.
+  std::ignore = co_await components_->files.commit_before_pause();
+  // A lease that remains only delays other clients until the pause has ended.
+  co_await run_with_deadline(components_->files.release_clean_leases(), get_time() + timeouts::kStallTimeout);
 }
 
 Status FileSystem::check_quiescent() const { return client::check_client_quiescent(components_->get_tables()); }
@@ -243,6 +244,12 @@ Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buf
   client::RangeLock range_lock;
   auto result = co_await client::FileWrite(state, range_lock, components_->make_guard(std::move(caller)))
                     .run(offset, std::move(data), options);
+  // set_pausing() has not committed this write.
+  if (components_->is_pausing && result.is_ok()) {
+    // After a timeout the write remains buffered, so a repetition of the call could append it twice.
+    std::ignore = co_await state->file->sync();
+    if (!state->write_error.is_ok()) result = state->write_error;
+  }
   record_write(start_time, length, result.get_status());
   co_return result;
 }

@@ -46,6 +46,7 @@ class FileSystem {
   Task<Status> disconnect();
   // Tells the shards on which the client has locks or writers that its executor is about to pause, or has resumed. They
   // revoke nothing during such a pause, for a limited time. A shard that does not answer delays it only briefly.
+  // Buffered writes are committed before the pause, and write() is synchronous until it ends.
   Task<> set_pausing(bool is_pausing);
 
   // For the upgrade of a mount, whose next program continues the sessions, handles, locks and cached pages.

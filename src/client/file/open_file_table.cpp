@@ -333,11 +333,11 @@ void OpenFileTable::describe_kernel_state(ShardId shard, proto::RenewSession::Re
     renewal.set_page_invalidation_seconds(std::chrono::ceil<std::chrono::seconds>(excess).count());
 }
 
-Task<Status> OpenFileTable::finish_flushes() {
+Task<Status> OpenFileTable::commit_before_pause() {
   std::vector<Task<Status>> syncs;
   for (const auto& [inode, entry] : files_) {
     std::shared_ptr<OpenFile> file = entry.lock();
-    if (file->session.is_valid() && file->pipeline.is_flushing()) syncs.push_back(sync_file(std::move(file)));
+    if (file->session.is_pause_announced() && !file->pipeline.is_empty()) syncs.push_back(sync_file(std::move(file)));
   }
   for (const Status& status : co_await when_all(std::move(syncs))) DCFS_CO_RETURN_IF_ERROR(status);
   co_return Status();

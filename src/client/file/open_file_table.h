@@ -50,8 +50,8 @@ class OpenFileTable {
   void handle_fencing(ShardId shard, const std::vector<InodeId>& inodes_with_lost_locks);
   TimePoint get_earliest_lookup_time() const;
   std::vector<InodeId> list_inodes(ShardId shard) const;
-  // Waits for the commits that are due, such as for a recall, whose time runs on during a pause.
-  Task<Status> finish_flushes();
+  // Commits the buffered writes of the shards that have confirmed a pause, because the pause may outlast their leases.
+  Task<Status> commit_before_pause();
   // Releases the write leases that cover no uncommitted write, so that no other client waits for them during a pause.
   Task<Status> release_clean_leases();
   void describe_kernel_state(ShardId shard, proto::RenewSession::Request& renewal);

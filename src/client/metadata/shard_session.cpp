@@ -6,6 +6,7 @@
 #include "cluster/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
+#include "runtime/rpc/peer_health.h"
 
 namespace dcfs::client {
 namespace {
@@ -25,6 +26,13 @@ constexpr size_t kMaxReleasesPerRequest = 1024;
 Duration compute_idle_timeout(uint32_t session_count) {
   const double load = std::max(1.0, session_count / kMaxSessionCountWithFullIdleTime);
   return std::max(kMinIdleTime, std::chrono::duration_cast<Duration>(kMaxIdleTime / (load * load)));
+}
+
+TimePoint get_last_contact_time(ClusterClient& cluster) {
+  TimePoint time = TimePoint::min();
+  for (const auto& [id, server] : cluster.get_map().get_servers().get_records())
+    time = std::max(time, cluster.get_endpoint().get_peer_health()->get_last_answer_time(server.address()));
+  return time;
 }
 
 }  // namespace
@@ -69,8 +77,13 @@ Task<> ShardSession::set_pausing(bool is_pausing) {
   is_pausing = is_pausing && is_valid() && observer_.has_locks_or_writers(shard_);
   if (std::exchange(is_pausing_, is_pausing) == is_pausing) co_return;
   request_renewal();
-  const TimePoint deadline = get_time() + timeouts::kStallTimeout;
-  while (is_pause_announced_ != is_pausing && co_await validity_changed_.wait_until(deadline)) {
+  // While servers answer, the shard may be electing a leader, which then must learn of the pause.
+  const TimePoint start_time = get_time();
+  while (is_pause_announced_ != is_pausing) {
+    const TimePoint contact_time = std::min(get_last_contact_time(context_.cluster), valid_until_);
+    const TimePoint deadline = std::max(start_time, contact_time) + timeouts::kStallTimeout;
+    if (get_time() >= deadline) break;
+    co_await validity_changed_.wait_until(deadline);
   }
 }
 

@@ -111,6 +111,7 @@ class ShardSession {
   Task<Status> wait_until_listed(InodeId inode);
   // FileSystem::set_pausing().
   Task<> set_pausing(bool is_pausing);
+  bool is_pause_announced() const { return is_pause_announced_; }
   // Returns an error if the shard has been silent for kOperationTimeout, all of it after `start`.
   Status check_reachable(TimePoint start) const;
   // Drops the read leases if `term` is new.

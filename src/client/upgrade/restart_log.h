@@ -20,6 +20,7 @@ enum class RestartRecord : uint8_t {
   kDirectoryHandle,    // The handle.
   kLockOwner,          // The inode, the handle and the owner.
   kDirectoryLocation,  // The kernel's node.
+  kReadHead,           // A serial number.
   kFileLocation,       // A hash of the parent node and the name.
 };
 

@@ -39,6 +39,7 @@ struct SplitIoTracker::Split {
   Buffer head;              // Of a read: the bytes of the split block before `offset`.
   bool is_current = false;  // Of a read: `data` was current when the next request had arrived.
   Buffer written_ahead;     // Of a write: the bytes from `offset` that were written together with the last request.
+  ReadHeadLog::Record head_record;
   FileHandle handle = 0;
   CallContinuation call;  // These three are of the last request.
   uint64_t request_id = 0;
@@ -178,6 +179,11 @@ Task<Result<BufferChain>> SplitIoTracker::read(FileHandle handle, uint64_t offse
   if (in_flight_request == nullptr)
     in_flight_request = &own_in_flight_request.emplace(*this, inode, call.thread_id, Range{offset, end}, key.is_write);
   std::unique_ptr<Split> split = co_await take_split(key, *in_flight_request);
+  if (auto recovered = read_heads_.take_recovered_head({inode, call.thread_id, handle, offset}); split->head.empty()) {
+    split->head = std::move(recovered.bytes);
+    split->head_record = std::move(recovered.record);
+  }
+  in_flight_request->head_record_ = std::move(split->head_record);
   const bool is_continued = split->call.will_continue || std::exchange(split->is_current, false);
   BufferChain data = split->take_read_data(is_continued ? length : 0);
   const bool is_split = call.may_continue && end % kBlockSize != 0;
@@ -192,8 +198,8 @@ Task<Result<BufferChain>> SplitIoTracker::read(FileHandle handle, uint64_t offse
                                   .has_max_length = call.has_max_length,
                                   .last_block_lock = is_split && !call.will_continue ? &split->range_lock : nullptr};
     DCFS_CO_ASSIGN_OR_RETURN(BufferChain rest, co_await file_system_.read(handle, begin, padded_end - begin, options));
-    // The range lock has lapsed with the lease. The old rest would be stale for a new call, and the new one torn for
-    // the same.
+    // The range lock has lapsed with the lease, or the mount has restarted. The old rest would be stale for a new
+    // call, and the new one torn for the same.
     if (get_total_size(rest) < old_head.size() ||
         flatten_chain(slice_chain(rest, 0, old_head.size())).get_string_view() != old_head.get_string_view()) {
       co_return make_error(ErrorCode::kIoError,
@@ -214,8 +220,10 @@ Task<Result<BufferChain>> SplitIoTracker::read(FileHandle handle, uint64_t offse
   }
   if (call.will_continue) split->range_lock.release();
   split->call = call;
-  if (is_split && length > 0 && (call.will_continue || split->range_lock.is_active()))
+  if (is_split && length > 0 && (call.will_continue || split->range_lock.is_active())) {
+    split->head_record = read_heads_.add_head({inode, call.thread_id, handle, end}, split->head);
     store_split(key, std::move(split), *in_flight_request);
+  }
   co_return data;
 }
 
@@ -226,6 +234,7 @@ Task<Result<uint64_t>> SplitIoTracker::write(FileHandle handle, uint64_t offset,
   const TimePoint start_time = get_time();
   const uint64_t length = data.size();
   const Key key{inode, call.thread_id, handle, /*is_write=*/true};
+  read_heads_.end_call(inode, call.thread_id);
   std::optional<InFlightRequest> own_in_flight_request;
   if (in_flight_request == nullptr) {
     in_flight_request =
@@ -514,10 +523,12 @@ Task<Status> SplitIoTracker::close(FileHandle handle) {
   std::erase_if(splits_, [handle](const auto& entry) { return entry.first.handle == handle; });
   std::erase_if(stalled_appends_, [handle](const auto& entry) { return entry.first.handle == handle; });
   std::erase_if(failed_parts_, [handle](const auto& entry) { return entry.second.handle == handle; });
+  read_heads_.close_handle(handle);
   return file_system_.close(handle);
 }
 
 void SplitIoTracker::end_call(InodeId inode, uint64_t thread_id) {
+  read_heads_.end_call(inode, thread_id);
   splits_.erase(splits_.lower_bound({inode, thread_id}), splits_.lower_bound({inode, thread_id + 1}));
 }
 

@@ -9,6 +9,7 @@
 #include "cluster/file_range.h"
 #include "common/scope_exit.h"
 #include "fuse/coherence/call_continuation.h"
+#include "fuse/coherence/read_head_log.h"
 
 namespace dcfs::fuse {
 
@@ -41,6 +42,8 @@ class SplitIoTracker {
 
     // Of a write that has failed: the bytes at its start that were written all the same.
     uint64_t get_written_length() const { return written_length_; }
+    // Of a read. Keep the result until the reply, because the successor of a crash repeats the request.
+    ReadHeadLog::Record get_head_record() const { return head_record_; }
 
    private:
     friend class StateSerializer;
@@ -62,6 +65,7 @@ class SplitIoTracker {
     FileHandle offered_handle_ = 0;
     Buffer offered_bytes_;
     std::unique_ptr<Split> split_;
+    ReadHeadLog::Record head_record_;
     uint64_t written_length_ = 0;
     bool is_asynchronous_ =
         false;                     // It, or a request that it continues, was in progress together with an adjacent one.
@@ -166,6 +170,7 @@ class SplitIoTracker {
 
   FileSystem& file_system_;
   const LockRequester request_inode_lock_;
+  ReadHeadLog read_heads_{file_system_.get_restart_log()};
   std::map<Key, StalledAppend> stalled_appends_;                              // Until the next write of that key.
   std::map<std::pair<InodeId, uint64_t>, InFlightRequest*> latest_arrivals_;  // By thread id, while in progress.
   std::map<Key, std::unique_ptr<Split>> splits_;                              // Those between two requests.

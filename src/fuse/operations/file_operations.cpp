@@ -173,6 +173,7 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
       co_await (reads_pages ? state_.pages.read(inode, file.fh, offset, length, request.get_caller().pid,
                                                 make_caller(request, state_))
                             : state_.split_io_tracker.read(file.fh, offset, length, call, &*in_flight_request)));
+  const ReadHeadLog::Record head_record = in_flight_request ? in_flight_request->get_head_record() : nullptr;
   in_flight_request.reset();
   const uint64_t end = transfer.offset + get_total_size(data);
   if (!reads_pages && end < transfer.get_end() && end < known_size && end < state_.sizes.get_size(inode)) {

@@ -253,6 +253,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
   }
 
   static void start_tasks(RequestServer& server) {
+    server.state_.value().split_io_tracker.read_heads_.recover_heads();
     recover_nested_mounts(server.state_.value(), server.file_system_.get_restart_log());
     CachedSizes& sizes = server.state_.value().sizes;
     for (auto& [handle, file] : server.files_.value().open_files_) {

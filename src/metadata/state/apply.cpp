@@ -79,6 +79,9 @@ Status apply_operation(Update& update, const Command& command) {
     case Command::kMaxPageInvalidationSeconds:
       raise_page_invalidation_time(update, command.max_page_invalidation_seconds());
       break;
+    case Command::kIsSessionPausing:
+      set_session_pausing(update, command.is_session_pausing());
+      break;
     case Command::kReleaseWriteLeases:
       for (const proto::Recall& release : command.release_write_leases().releases()) {
         release_write_leases(update, release.inode_id(), Range::from_proto(release.write_range()),

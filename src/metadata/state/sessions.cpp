@@ -91,6 +91,14 @@ void raise_page_invalidation_time(Update& update, uint32_t seconds) {
   update.put(key, *session);
 }
 
+void set_session_pausing(Update& update, bool is_pausing) {
+  const std::string key = make_key(Table::kSessions, update.get_session_id());
+  auto session = read_record<proto::SessionRecord>(update.get_state(), key);
+  if (!session) return;
+  session->set_is_pausing(is_pausing);
+  update.put(key, *session);
+}
+
 void apply_revocation(Update& update, SessionId session_id, proto::Revocation revocation) {
   const InodeId inode_id = revocation.inode_id();
   const bool revokes_locks = revocation.kind() == proto::Revocation::LOCKS;

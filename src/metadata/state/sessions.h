@@ -11,8 +11,9 @@ void close_session(Update& update, SessionId session_id);
 void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant,
                           const proto::ExposedInodes* exposed_inodes = nullptr);
 void set_orphan_holders(Update& update, const proto::ShardCommand::SetOrphanHolders& command);
-// For the session of the command.
+// Both are for the session of the command.
 void raise_page_invalidation_time(Update& update, uint32_t seconds);
+void set_session_pausing(Update& update, bool is_pausing);
 
 // Takes what `revocation` names from the session, and records that for its client. Does nothing if it holds none.
 void apply_revocation(Update& update, SessionId session_id, proto::Revocation revocation);

@@ -16,6 +16,7 @@ from system_calls import (
     BLOCK_SIZE,
     HAS_SYNCFS,
     expect_errno,
+    find_torn_block,
     in_each_kernel_mode,
     open_descriptor,
     requires_root,
@@ -23,6 +24,7 @@ from system_calls import (
 )
 from test_mappings import is_loadable, map_file, repeat_for, run_concurrently, write_synced
 from test_mount_upgrade import is_locked, upgrade_mount
+from test_split_calls import CALL_SHAPES, FILE_SIZE, OFFSET, StallingBuffer
 
 
 @pytest.fixture(autouse=True)
@@ -86,6 +88,25 @@ def test_lost_writes_fail_their_descriptors_also_after_another_crash(mounts):
         os.close(descriptor)
     (first / "file").write_bytes(b"c")
     assert (second / "file").read_bytes() == b"c"
+
+
+@pytest.mark.parametrize("shape", CALL_SHAPES)
+def test_a_split_read_returns_no_torn_block_across_a_restart(cluster, shape):
+    first, second = cluster.mount(), cluster.mount()
+    for is_overwritten in (False, True):
+        (second / "file").write_bytes(b"o" * FILE_SIZE)
+        buffer = StallingBuffer(cluster, shape)
+        with open_descriptor(first / "file", os.O_RDONLY | os.O_DIRECT) as descriptor:
+            with buffer.stall(buffer.read, descriptor) as call:
+                crash_and_restart(first)
+                if is_overwritten:
+                    with open_descriptor(second / "file", os.O_WRONLY) as writer:
+                        os.write(writer, b"w" * FILE_SIZE)
+            data = buffer.mapping[: call.result()]
+        if is_overwritten:
+            assert find_torn_block(data[:1] * OFFSET + data) is None
+        else:
+            assert data == b"o" * buffer.size
 
 
 def test_other_mounts_forget_the_size_of_lost_appends(mounts):

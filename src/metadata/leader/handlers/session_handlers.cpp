@@ -13,8 +13,6 @@ namespace {
 
 constexpr int kMaxRecallsPerResponse = 4096;
 constexpr size_t kMaxHostNameLength = 255;
-// An announced pause delays other clients no longer than a recall that makes no progress.
-constexpr Duration kMaxPauseDuration = timeouts::kRecallProgressTimeout - timeouts::kSessionTerm;
 
 // Only a confirmed leader may say that a session is closed: a deposed one has not seen the newest sessions.
 Task<Result<std::shared_ptr<Session>>> find_session(Leadership& leadership, const proto::RequestHeader& header) {
@@ -63,11 +61,21 @@ Task<Status> protect_open_inodes(Leadership& leadership, SessionId session_id,
   co_return co_await erase_incomplete_holder_lists(leadership, session_id);
 }
 
+Task<Status> log_pause(Leadership& leadership, const Session& session) {
+  const bool is_pausing = session.pause_end_time != TimePoint::min();
+  if (is_pausing == session.is_pause_logged || !leadership.has_feature(features::kLoggedPauses)) co_return Status();
+  proto::ShardCommand command;
+  command.mutable_header()->set_session_id(session.id);
+  command.set_is_session_pausing(is_pausing);
+  co_return (co_await leadership.propose(std::move(command))).get_status();
+}
+
 Task<Status> confirm_renewal(Leadership& leadership, const Session& session,
                              const proto::RenewSession::Request& request) {
   const TimePoint receipt_time = get_time();
   const proto::RequestHeader& header = request.header();
   DCFS_CO_RETURN_IF_ERROR(co_await protect_open_inodes(leadership, header.session_id(), request.open_inode_ids()));
+  DCFS_CO_RETURN_IF_ERROR(co_await log_pause(leadership, session));
   co_await leadership.sessions.wait_for_renewal_batch(session);
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(header));
   co_return co_await extend_session(leadership, header.session_id(), receipt_time);

@@ -20,6 +20,8 @@ constexpr size_t kMaxExposureCount = 16384;
 
 }  // namespace
 
+constexpr Duration kMaxPauseDuration = timeouts::kRecallProgressTimeout - kSessionTerm;
+
 void Session::record_exposure(InodeId inode_id) {
   exposures[inode_id] = last_sent_mark;
   // The exposures of an expired session replace its revoked read leases, which took more memory.
@@ -68,6 +70,7 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
     session->last_renewal_time = session->last_write_progress_time = get_time();
   }
   session->is_dormant = record.is_dormant();
+  session->is_pause_logged = record.is_pausing();
   session->stored_absence = record.exposed_inodes().absence_seconds() * 1s;
   session->stored_page_invalidation_time = record.max_page_invalidation_seconds() * 1s;
   if (record.is_closing()) session->is_closing = session->has_unfinished_closure = true;
@@ -87,6 +90,7 @@ void SessionTable::inherit(SessionId session_id, const proto::SessionRecord& rec
   }
   const auto entry = late_sessions.unrenewed.find(session_id);
   if (!record.is_dormant() && entry == late_sessions.unrenewed.end()) {
+    if (record.is_pausing()) session.pause_end_time = start_time_ + kMaxPauseDuration;
     unacknowledged_ids_.insert(session_id);
     return;
   }

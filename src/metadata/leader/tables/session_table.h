@@ -15,7 +15,17 @@
 #include "proto/metadata_state.pb.h"
 #include "runtime/async/synchronization.h"
 
+namespace dcfs::features {
+
+// A shard logs the pauses that its clients announce.
+inline constexpr Feature kLoggedPauses{4};
+
+}  // namespace dcfs::features
+
 namespace dcfs::metadata {
+
+// An announced pause delays other clients no longer than a recall that makes no progress.
+extern const Duration kMaxPauseDuration;
 
 struct PendingRecall {
   proto::Recall recall;
@@ -77,6 +87,7 @@ struct Session {
   uint64_t renewal_number = 0;
   Duration page_invalidation_time{};
   TimePoint pause_end_time = TimePoint::min();  // Until then, its silence is announced.
+  bool is_pause_logged = false;
   google::protobuf::Map<uint64_t, proto::RequestDeadline> request_deadlines;
   google::protobuf::RepeatedPtrField<proto::LockWaitChain> lock_wait_chains;
 

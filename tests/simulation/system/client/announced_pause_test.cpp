@@ -1,6 +1,4 @@
 // A client that announces a pause, as libdcfs does for a fork.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/system/support/test_client.h"
 
 namespace dcfs {
@@ -10,6 +8,23 @@ class AnnouncedPauseTest : public testing::Test {
  protected:
   void set_pausing(bool is_pausing) {
     holder_.run([&](FileSystem& files) { return files.set_pausing(is_pausing); });
+  }
+
+  void pause_holder(Duration duration) {
+    holder_.get_client().process->pause();
+    simulator_.schedule_event(simulator_.get_time() + duration, [this] { holder_.get_client().process->resume(); });
+  }
+
+  void crash_leader() {
+    cluster_.crash_server(cluster_.find_leader(get_raft_group_of_shard(get_owner_shard(file_.attributes.inode_id()))));
+  }
+
+  bool try_lock(TestClient& client) {
+    proto::SetLock::Request request;
+    request.set_inode_id(file_.attributes.inode_id());
+    request.mutable_lock()->set_type(proto::FileLock::EXCLUSIVE);
+    request.mutable_lock()->mutable_range()->set_end(1);
+    return !client.run([&](FileSystem& files) { return files.set_lock(request); })->has_value();
   }
 
   // Returns how long the other client waits for the holder's write.
@@ -36,25 +51,62 @@ TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWrites) {
   EXPECT_TRUE(holder_.close(file_.handle).is_ok());
 }
 
-// Expected to fail. The shard cannot tell a longer pause from a crash.
 TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWritesFor22Seconds) {
   set_pausing(true);
-  holder_.get_client().process->pause();
-  simulator_.schedule_event(simulator_.get_time() + 22s, [this] { holder_.get_client().process->resume(); });
-  const uint64_t size = other_.get_attributes(file_.attributes.inode_id()).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(size, 4), "size");
+  pause_holder(22s);
+  EXPECT_EQ(other_.get_attributes(file_.attributes.inode_id()).size(), 4);
   simulator_.run_for(22s);
+  set_pausing(false);
+  EXPECT_TRUE(holder_.write(file_.handle, 4, "more").is_ok());
+  EXPECT_TRUE(holder_.close(file_.handle).is_ok());
 }
 
-// Expected to fail. Only the leader knows of the pause.
+TEST_F(AnnouncedPauseTest, ItKeepsAWriteThatFollowsItsAnnouncement) {
+  set_pausing(true);
+  ASSERT_TRUE(holder_.write(file_.handle, 4, "more").is_ok());
+  pause_holder(22s);
+  EXPECT_EQ(other_.get_attributes(file_.attributes.inode_id()).size(), 8);
+  simulator_.run_for(22s);
+  set_pausing(false);
+  EXPECT_TRUE(holder_.close(file_.handle).is_ok());
+}
+
 TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWritesThroughAFailover) {
   set_pausing(true);
-  holder_.get_client().process->pause();
-  simulator_.schedule_event(simulator_.get_time() + 15s, [this] { holder_.get_client().process->resume(); });
-  cluster_.crash_server(cluster_.find_leader(get_raft_group_of_shard(get_owner_shard(file_.attributes.inode_id()))));
-  const uint64_t size = other_.get_attributes(file_.attributes.inode_id()).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(size, 4), "size");
+  pause_holder(15s);
+  crash_leader();
+  EXPECT_EQ(other_.get_attributes(file_.attributes.inode_id()).size(), 4);
   simulator_.run_for(15s);
+}
+
+TEST_F(AnnouncedPauseTest, ItKeepsItsLocksThroughAFailover) {
+  ASSERT_TRUE(try_lock(holder_));
+  set_pausing(true);
+  pause_holder(15s);
+  crash_leader();
+  simulator_.run_for(10s);
+  EXPECT_FALSE(try_lock(other_));
+  simulator_.run_for(5s);
+}
+
+TEST_F(AnnouncedPauseTest, ItKeepsItsLocksIfItBeginsDuringAFailover) {
+  ASSERT_TRUE(try_lock(holder_));
+  crash_leader();
+  set_pausing(true);
+  pause_holder(15s);
+  simulator_.run_for(10s);
+  EXPECT_FALSE(try_lock(other_));
+  simulator_.run_for(5s);
+}
+
+TEST_F(AnnouncedPauseTest, ANewLeaderDoesNotWaitForOneThatHasEnded) {
+  ASSERT_TRUE(try_lock(holder_));
+  set_pausing(true);
+  set_pausing(false);
+  cluster_.crash_client(holder_.get_client());
+  crash_leader();
+  simulator_.run_for(5s);
+  EXPECT_TRUE(try_lock(other_));
 }
 
 TEST_F(AnnouncedPauseTest, ConsecutiveOnesLeaveTimeToAnswerARecall) {
@@ -90,6 +142,7 @@ TEST_F(AnnouncedPauseTest, AFileWithoutBufferedWritesDelaysNobody) {
 
 TEST_F(AnnouncedPauseTest, ACrashInItDelaysOthersForALimitedTime) {
   set_pausing(true);
+  ASSERT_TRUE(holder_.write(file_.handle, 4, "more").is_ok());  // It takes the released write lease again.
   cluster_.crash_client(holder_.get_client());
   EXPECT_LT(measure_attribute_delay(), 21s);
 }
@@ -97,6 +150,7 @@ TEST_F(AnnouncedPauseTest, ACrashInItDelaysOthersForALimitedTime) {
 TEST_F(AnnouncedPauseTest, ACrashRightAfterItDelaysOthersForOneTerm) {
   set_pausing(true);
   set_pausing(false);
+  ASSERT_TRUE(holder_.write(file_.handle, 4, "more").is_ok());
   cluster_.crash_client(holder_.get_client());
   EXPECT_LT(measure_attribute_delay(), 3100ms);
 }
