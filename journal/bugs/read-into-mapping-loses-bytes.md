@@ -14,7 +14,10 @@
   takes up to 5 ms of that thread's processor time longer. The test is `test_a_direct_read_into_a_mapping_loses_nothing`.
 - **Reads of attributes** dropped the pages too: the kernel after a new modification time, and the mount for another client's `stat` of a file with holes. While a file has writable pages, the mount
   now makes the kernel discard `GETATTR` replies, whose values `stat` still gets, and puts the kernel's cached time into entries. For another client it only writes the pages back.
-  All four cases of `test_an_asynchronous_read_into_a_mapping_survives_reads_of_its_attributes` failed before. A reply from before the first writable page can still be applied late.
+  All four cases of `test_an_asynchronous_read_into_a_mapping_survives_reads_of_its_attributes` failed before.
+- **Late replies.** The kernel applies a reply when its caller next runs, which can be after a writable open and its first page. So replies are protected from the open on, and an open with `O_RDWR` waits until the threads with an earlier reply have applied it.
+  The first page cannot wait instead, because such a thread would wait for that page's lock. The first guess was that any late `stat` loses bytes, but two tests of that passed without the fix: the open's own `GETATTR` makes the kernel discard earlier replies.
+  Only one between that and the `OPEN` counts, and those of `link`, which have no version. `test_an_asynchronous_read_into_a_mapping_survives_a_reply_from_before_the_writable_open` uses `link`, and failed in 2 of 3 runs before.
 - **Rejected.** `FOPEN_DIRECT_IO` on all descriptors with `FUSE_EXPLICIT_INVAL_DATA`. Every read-only `mmap` would then drop all pages, which [costs 165 ms instead of 2.4](../kernel-cache.md#keeping-pages-across-opens) for a batch of samples. It was not built.
 - **Open.** Asynchronous reads, reads of another file system's devices, and calls that cannot be inspected still lose such bytes. A request has no address
   (`fuse_read_in`), and `fuse_file_mmap` calls `invalidate_inode_pages2` without any request. An io_uring entry may be that of a finished read, so storing

@@ -18,6 +18,7 @@ constexpr Duration kThreadCheckInterval = 1ms;
 // A thread that exits after its reply leaves its entry behind.
 constexpr size_t kMaxRepliedThreadCount = 65536;
 constexpr size_t kWritePruningInterval = 1024;
+constexpr size_t kReplyPruningInterval = 256;
 
 // From a reply until it has updated the size and the page cache, the thread waits for nothing but pages.
 bool has_dropped_pages(pid_t thread) {
@@ -347,6 +348,11 @@ void CachedSizes::prepare_reply(proto::Attributes& attributes, pid_t thread, std
       std::min(get_size(attributes.inode_id()).value_or(attributes.size()), raised_size.value_or(UINT64_MAX));
   std::shared_ptr<File>& file = files_[attributes.inode_id()];
   if (!file) file = std::make_shared<File>(size);
+  if (file->writer_count == 0) {
+    if ((unprotected_replies_.size() + 1) % kReplyPruningInterval == 0)
+      std::erase_if(unprotected_replies_, [](const auto& reply) { return has_dropped_pages(reply.first); });
+    unprotected_replies_[thread] = attributes.inode_id();
+  }
   // The reply to a lowering must not overtake increase_kernel_size().
   if (size > file->max_size && get_size(attributes.inode_id()) && is_own_thread(thread)) size = file->max_size;
   attributes.set_size(size);
@@ -399,6 +405,7 @@ void CachedSizes::record_locking_request(InodeId inode) {
 
 void CachedSizes::record_request(pid_t thread) {
   page_truncations_.record_request(thread);
+  unprotected_replies_.erase(thread);
   const auto entry = replied_inodes_.extract(thread);
   if (const std::shared_ptr<File> file = entry ? find_file(entry.mapped()) : nullptr) {
     file->replied_threads.erase(thread);
@@ -469,6 +476,21 @@ std::shared_ptr<void> CachedSizes::register_writer(InodeId inode) {
 bool CachedSizes::has_writer(InodeId inode) const {
   const std::shared_ptr<File> file = find_file(inode);
   return file && file->writer_count > 0;
+}
+
+Task<std::shared_ptr<void>> CachedSizes::wait_for_unprotected_replies(InodeId inode) {
+  if (!find_file(inode)) co_return nullptr;
+  std::shared_ptr<void> registration = register_writer(inode);
+  std::set<pid_t> threads;
+  for (const auto& [thread, replied_inode] : unprotected_replies_) {
+    if (replied_inode == inode) threads.insert(thread);
+  }
+  co_await wait_until_replies_applied(threads, [this, inode](pid_t thread) {
+    const auto reply = unprotected_replies_.find(thread);
+    return reply == unprotected_replies_.end() || reply->second != inode || has_dropped_pages(thread);
+  });
+  std::erase_if(unprotected_replies_, [inode](const auto& reply) { return reply.second == inode; });
+  co_return registration;
 }
 
 std::optional<SizeEpoch> CachedSizes::get_offset_epoch(InodeId inode, uint64_t offset) const {

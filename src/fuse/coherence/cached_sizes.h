@@ -85,6 +85,9 @@ class CachedSizes {
   // Keep the result while a writable handle of `inode` exists.
   std::shared_ptr<void> register_writer(InodeId inode);
   bool has_writer(InodeId inode) const;
+  // For an open whose handle may dirty pages. Waits until the kernel has applied the replies with attributes that were
+  // sent without a writer, and so may drop pages. Keep the result, which counts as a writer, until register_writer().
+  Task<std::shared_ptr<void>> wait_for_unprotected_replies(InodeId inode);
   // The result is valid while the file is open.
   const AppendOffsets& get_append_offsets(InodeId inode) const { return files_.at(inode)->append_offsets; }
   // Returns FileWriteOptions::offset_epoch for a request at `offset` that arrives now.
@@ -174,6 +177,7 @@ class CachedSizes {
   KernelNotifier& notifier_;
   std::unordered_map<InodeId, std::shared_ptr<File>> files_;  // The regular files that the kernel has cached.
   std::unordered_map<pid_t, InodeId> replied_inodes_;  // By thread, from its unversioned reply until its next request.
+  std::unordered_map<pid_t, InodeId> unprotected_replies_;  // The same, for all replies about files without a writer.
   PageTruncations page_truncations_;
   TaskScope size_tasks_;
   TaskScope pruning_tasks_;

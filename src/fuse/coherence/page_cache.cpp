@@ -44,6 +44,8 @@ Task<> PageCache::publish_deadlines_periodically() {
 Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length,
                                           pid_t thread, Caller caller) {
   const std::shared_ptr<void> request = sizes_.record_page_request(inode, thread, {offset, offset + length});
+  // A reply that was prepared before the first writable open can have been sent after it.
+  if (!file_system_.has_writable_pages(inode)) co_await prepare_attribute_reply(inode);
   DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,
                            co_await file_system_.read_pages(handle, offset, length, std::move(caller)));
   if (is_shut_down_) co_return Status(ErrorCode::kShutDown, "the mount is stopping");
@@ -91,6 +93,15 @@ Task<> PageCache::prepare_entry_reply(proto::Attributes& attributes) {
   if (!file_system_.has_writable_pages(attributes.inode_id()) && !sizes_.has_writer(attributes.inode_id())) co_return;
   if (const auto time_ns = co_await notifier_.read_cached_modification_time(attributes.inode_id()))
     attributes.set_modification_time_ns(*time_ns);
+}
+
+Task<> PageCache::prepare_unversioned_reply(proto::Attributes& attributes) {
+  bool had_writer = false;
+  do {
+    had_writer = sizes_.has_writer(attributes.inode_id());
+    co_await prepare_entry_reply(attributes);
+    co_await sizes_.wait_for_notifications(attributes.inode_id());
+  } while (!had_writer && sizes_.has_writer(attributes.inode_id()));
 }
 
 Task<> PageCache::prepare_attribute_reply(InodeId inode) {

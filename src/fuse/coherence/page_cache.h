@@ -25,10 +25,12 @@ class PageCache : public KernelCache {
                            DescriptorIndex::Clock::time_point start_time = DescriptorIndex::Clock::now());
 
   // The kernel drops all pages of a file, including pinned ones, when it applies a reply with another modification
-  // time. These two prevent that while the file has writable pages.
+  // time. These three prevent that while the file has a writable handle or writable pages.
   // For a reply with an entry, whose times no caller sees: sets the modification time in `attributes` to the cached
   // one.
   Task<> prepare_entry_reply(proto::Attributes& attributes);
+  // The same for a reply to LINK or CREATE, which the kernel never discards. It also waits for size notifications.
+  Task<> prepare_unversioned_reply(proto::Attributes& attributes);
   // For a reply to GETATTR: makes the kernel pass it to the caller without applying it.
   Task<> prepare_attribute_reply(InodeId inode);
 

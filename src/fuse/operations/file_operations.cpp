@@ -117,12 +117,13 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
     if (!open_files_.contains(handle))
       closes_.spawn([this, handle]() -> Task<> { std::ignore = co_await file_system_.close(handle); });
   });
+  std::shared_ptr<void> pending_writer;
+  if (flags.may_dirty_pages) pending_writer = co_await state_.sizes.wait_for_unprotected_replies(inode);
   co_await state_.sizes.update(inode);
   const pid_t thread_id = request.get_caller().pid;
   const uint32_t process_id = get_process_id(thread_id);  // The thread can exit after the reply.
   if (attributes != nullptr) {
-    co_await state_.pages.prepare_entry_reply(*attributes);
-    co_await state_.sizes.wait_for_notifications(inode);
+    co_await state_.pages.prepare_unversioned_reply(*attributes);
     state_.add_reference(inode, *attributes, thread_id);
     state_.sizes.record_unversioned_reply(inode, request.get_caller().pid, /*holds_inode_lock=*/false);
   }

@@ -319,8 +319,7 @@ Task<Status> NamespaceOperations::create_link(Request& request, NodeId node, Nod
                                                  authorizer.get_preconditions(), make_caller(request, state_));
     if (authorizer.should_repeat(attributes.get_status())) continue;
     DCFS_CO_RETURN_IF_ERROR(attributes);
-    co_await state_.pages.prepare_entry_reply(*attributes);
-    co_await state_.sizes.wait_for_notifications(attributes->inode_id());
+    co_await state_.pages.prepare_unversioned_reply(*attributes);
     state_.sizes.record_unversioned_reply(attributes->inode_id(), request.get_caller().pid, /*holds_inode_lock=*/false);
     reply_with_node(request, attributes->inode_id(), *attributes);
     co_return {};

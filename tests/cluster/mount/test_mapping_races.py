@@ -532,6 +532,40 @@ def test_an_asynchronous_read_into_a_mapping_survives_reads_of_its_attributes(mo
     assert hash((second / "target").read_bytes()[: len(data)]) == hash(data)
 
 
+@requires_root
+@requires_x86_64
+def test_an_asynchronous_read_into_a_mapping_survives_a_reply_from_before_the_writable_open(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "2MiB", servers=6)
+    first, second = cluster.mount(), cluster.mount()
+    data = make_data(4 * MIB, seed=1)
+    (second / "source").write_bytes(data)
+
+    def link_and_sleep(name):
+        os.chdir(first)
+        os.link(name, f"link-{name}")
+        signal.pause()
+
+    for name in "ab":
+        (second / name).touch()
+        os.truncate(second / name, len(data))
+        with (
+            repeat_in_child(lambda: None),
+            repeat_in_child(lambda: None),
+            repeat_in_child(lambda: None),
+            repeat_in_child(lambda name=name: link_and_sleep(name), niceness=19),
+            open_descriptor(first / "source", os.O_RDONLY | os.O_DIRECT) as source,
+        ):
+            # The child then waits for the processor, with a reply whose modification time becomes outdated.
+            deadline = time.monotonic() + 60
+            while (second / name).stat().st_nlink == 1:
+                assert time.monotonic() < deadline
+            os.utime(second / name)
+            with open_descriptor(first / name, os.O_RDWR) as target, mmap.mmap(target, 0) as mapping:
+                assert transfer_asynchronously(source, False, mapping, 0) == len(data)
+                assert hash(mapping[:]) == hash(data)
+
+
 def test_stat_shows_the_current_modification_time_of_a_file_with_writable_pages(cluster):
     path = cluster.mount() / "file"
     path.write_bytes(bytes(BLOCK_SIZE))
