@@ -34,10 +34,15 @@ open file description sees once (`SYSCALL_DEFINE1(syncfs)` in fs/sync.c). The lo
 So before the device's write fails, the mount dirties a page of a hidden file and fails its write-back. After the mount's death the supervisor does that, while it keeps the device's write pending.
 
 - Threads that share one open file description get one error between them, as on ext4: `errseq_check_and_advance` has one cursor for each.
+- After a lazy unmount no path leads to the hidden file, and 5 of 6 calls succeeded. A descriptor of the mount's own would make `umount` fail, and a clone from `open_tree` would keep the superblock alive.
+  But each caller of `syncfs` has a descriptor. The mount or the supervisor duplicates one with `pidfd_getfd`, and opens the root directory by its handle.
 - If the supervisor is killed too, no process is left to record the error. A page that is dirty beforehand would do it, but its mapping would make `umount` fail, or keep the superblock alive. That was not built.
+  A write-back that stays pending would fail when the connection ends, but nothing orders that before the end of the device's connection, and without copied pages its `munmap` waits for it.
 
-**Still open** for other users, and without `/dev/loop-control`:
-`test_syncfs_commits_buffered_writes_on_a_mount_without_a_block_device`. No request reaches such a mount, so it cannot answer the call with an error either.
+**Root without a block device** silently got the type `fuse`. Without `CAP_MKNOD` or `CAP_SYS_CHROOT` it now mounts the loop device under its own name. Without a loop device it refuses to start, unless it has `-o unprivileged`.
+Committing each write by default was rejected: every small write would become a stripe and a Raft entry, and stores to mappings would still be missed.
+
+**Still open** with `-o unprivileged` and no loop device. A second model checked the argument against 6.12. No request reaches such a mount, so it cannot answer the call with an error either.
 
 - In 6.1 and 6.12, `sync_filesystem` (fs/sync.c) has three steps. `fuse_sync_fs` returns 0 unless `fc->sync_fs` is set, `sync_blockdev` has no device, and `sync_inodes_sb` writes only dirty inodes.
   It does not wait for the daemon either, because the write-back of a page ends once FUSE has copied it.
@@ -45,6 +50,8 @@ So before the device's write fails, the mount dirties a page of a hidden file an
 - `FUSE_HAS_SYNCFS` (protocol 7.47) will make the loop device unnecessary for root. Linux 7.3 offers 7.46, so code for it could not be tested.
 - A dirty page of the mount's own does not help: `sync_inodes_sb` does not wait for a superblock with `SB_I_NO_DATA_INTEGRITY`, which FUSE sets. An inode
   becomes dirty only with the write-back cache, under which the kernel ignores the sizes in replies.
+- From reading only: `generic_file_direct_write` also dirties an inode if its size falls between the reply and that function's comparison. `syncfs` would then send a `SETATTR`. The mount would have to stage that race
+  after every commit, and the result of the request does not reach the caller. That was not built.
 - Committing each write before it returns is the mount option `sync`.
 
 **Tests.** `tests/cluster/test_syncfs.py`, with and without `-o loop_syncfs`. Those of a commit, a loss, the last reference and a killed mount also passed on Linux 5.10 under QEMU.

@@ -3,30 +3,18 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <array>
 #include <charconv>
 #include <climits>
 #include <set>
 
 #include "common/inode_number.h"
+#include "fuse/procfs/foreign_descriptors.h"
 
 namespace dcfs::fuse {
 namespace {
 
-constexpr int kNodeHandleType = 0x81;  // FILEID_INO64_GEN
 // FUSE passes names of up to 1,024 bytes, and no entry has more than NAME_MAX.
 constexpr size_t kInternalNameLength = NAME_MAX + 1;
-
-// Without the mount's own, whose threads have descriptors that no application uses.
-std::vector<uint32_t> list_other_processes() {
-  std::vector<uint32_t> process_ids;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
-    const int64_t process_id = std::strtol(entry->path().filename().c_str(), nullptr, 10);
-    if (process_id > 0 && process_id != ::getpid()) process_ids.push_back(process_id);
-  }
-  return process_ids;
-}
 
 }  // namespace
 
@@ -44,8 +32,7 @@ UniqueDescriptor InodeOpener::duplicate_leased_descriptor() const {
   auto descriptor = find_descriptor(opener_process_ids_, is_own);
   if (!descriptor) descriptor = find_descriptor(list_other_processes(), is_own);
   if (!descriptor || !has_lease(*descriptor)) return UniqueDescriptor();
-  const UniqueDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, descriptor->process_id, 0)));
-  UniqueDescriptor file(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor->number, 0)));
+  UniqueDescriptor file = duplicate_descriptor(*descriptor);
   return is_inode(file) ? std::move(file) : UniqueDescriptor();
 }
 
@@ -64,12 +51,8 @@ std::optional<InodeId> InodeOpener::parse_internal_name(std::string_view name) {
 
 UniqueDescriptor InodeOpener::open_by_handle(int flags) const {
   if (!mount_point_.leads_to_mount()) return UniqueDescriptor();
-  // A file_handle with the node id and the generation.
-  std::array<uint32_t, 5> handle{3 * sizeof(uint32_t), kNodeHandleType, static_cast<uint32_t>(inode_ >> 32),
-                                 static_cast<uint32_t>(inode_), 0};
   const UniqueDescriptor root(::open(mount_point_.get_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return UniqueDescriptor(
-      ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(handle.data()), flags | O_CLOEXEC));
+  return open_node(root.get(), inode_, flags);
 }
 
 UniqueDescriptor InodeOpener::search_processes() const {

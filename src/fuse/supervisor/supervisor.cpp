@@ -166,7 +166,7 @@ Status run_supervisor(const SupervisorDescriptors& descriptors) {
   end_writer = UniqueDescriptor();
   // This fails the requests that the mount has read, unless another supervisor has the same descriptors.
   ::close(descriptors.at(5));
-  // It fails after each lazy unmount, which is also how a mount stops.
+  // It fails if the mount has stopped and no process has a descriptor of it.
   if (is_responsible) std::ignore = fail_all_syncfs_calls(device, restart_memory.get_header());
   for (const int descriptor : std::span(descriptors).subspan(6)) ::close(descriptor);
   if (!is_responsible) return invalidation.get();

@@ -14,14 +14,14 @@
 namespace dcfs::fuse {
 namespace {
 
-// Gives the calling thread a root directory of its own, in which `path` is the block device `device`.
+// Changes the root directory of the calling thread to one in which `path` is the block device `device`.
 Status enter_root_with_device(const std::filesystem::path& path, int device) {
   const UniqueDescriptor context(mount_calls::fsopen("tmpfs", FSOPEN_CLOEXEC));
   if (context.get() < 0 || mount_calls::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
     return make_system_error(errno, "cannot create a tmpfs");
   }
   const UniqueDescriptor root(mount_calls::fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
-  if (root.get() < 0 || ::unshare(CLONE_FS) != 0 || ::fchdir(root.get()) != 0 || ::chroot(".") != 0) {
+  if (root.get() < 0 || ::fchdir(root.get()) != 0 || ::chroot(".") != 0) {
     return make_system_error(errno, "cannot change the root directory of a thread");
   }
   std::error_code ignored_error;  // mknod(2) reports it.
@@ -49,16 +49,21 @@ Result<UniqueDescriptor> mount_on_block_device(int device, const std::filesystem
   const std::string data =
       fmt::format("fd={},rootmode={:o},user_id=0,group_id={},default_permissions,allow_other,max_read={},blksize={}",
                   connection.get(), S_IFDIR, ::getgid(), max_read_size, ::getpagesize());
-  // The source must be a path of the block device, but `mount -a` recognizes an entry of fstab by it.
-  const auto mount_with_source = [&]() -> Status {
-    DCFS_RETURN_IF_ERROR(enter_root_with_device(options.source, device));
+  const auto mount_with_source = [&](const std::string& source, bool creates_source) -> Status {
+    if (::unshare(CLONE_FS) != 0) return make_system_error(errno, "cannot unshare the directories of a thread");
+    if (creates_source) DCFS_RETURN_IF_ERROR(enter_root_with_device(source, device));
     if (::fchdir(target.get()) != 0 ||
-        ::mount(options.source.c_str(), ".", "fuseblk.dcfs", options.mount_flags, data.c_str()) != 0) {
+        ::mount(source.c_str(), ".", "fuseblk.dcfs", options.mount_flags, data.c_str()) != 0) {
       return make_system_error(errno, "cannot mount the type fuseblk");
     }
     return {};
   };
-  DCFS_RETURN_IF_ERROR(std::async(std::launch::async, mount_with_source).get());
+  // The source must be a path of the block device, but `mount -a` recognizes an entry of fstab by it.
+  if (std::async(std::launch::async, mount_with_source, options.source, true).get().is_ok()) return connection;
+  // The device's own path needs neither CAP_MKNOD nor CAP_SYS_CHROOT.
+  std::error_code ignored_error;  // mount(2) reports it.
+  const std::string path = std::filesystem::read_symlink(fmt::format("/proc/thread-self/fd/{}", device), ignored_error);
+  DCFS_RETURN_IF_ERROR(std::async(std::launch::async, mount_with_source, path, false).get());
   return connection;
 }
 

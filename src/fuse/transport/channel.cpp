@@ -13,6 +13,7 @@
 #include <fstream>
 
 #include "common/log.h"
+#include "common/mount_privileges.h"
 #include "common/pointer_array.h"
 #include "fuse/restart/request_slots.h"
 #include "fuse/transport/block_mount.h"
@@ -191,6 +192,12 @@ Status Channel::mount_session(const std::filesystem::path& mount_point, const Ke
   Result<UniqueDescriptor> connection = mount_on_loop_device(mount_point, fuse_options);
   is_block_mount_ = connection.is_ok();
   if (!is_block_mount_) {
+    if (!fuse_options.is_unprivileged) {
+      return make_error(connection.get_code(),
+                        "sync and syncfs commit nothing without a loop device: {}. Load the module loop and allow "
+                        "access to /dev/loop*, or pass -o {} and accept the limits in docs/posix.md",
+                        connection.get_status().get_message(), kUnprivilegedMountOption);
+    }
     DCFS_LOG_INFO("sync and syncfs will commit nothing on this mount: {}", connection.get_status().get_message());
   }
   // libfuse takes such a path for the descriptor of an existing mount.

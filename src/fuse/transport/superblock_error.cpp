@@ -7,7 +7,7 @@
 
 #include "common/files.h"
 #include "common/scope_exit.h"
-#include "fuse/procfs/thread_inspection.h"
+#include "fuse/procfs/foreign_descriptors.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -28,13 +28,9 @@ std::string make_reply(const fuse_in_header& request, int error_number, const au
   return reply;
 }
 
-}  // namespace
-
-Status record_superblock_error(const MountPoint& mount_point) {
-  if (!mount_point.leads_to_mount())
-    return make_error(ErrorCode::kNotFound, "the mount is no longer at {}", mount_point.get_path().string());
-  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file,
-                        open_descriptor(mount_point.get_path() / std::string(kHiddenNameLength, '_'), O_RDWR));
+Status fail_hidden_write_back(const UniqueDescriptor& root) {
+  const UniqueDescriptor file(::openat(root.get(), std::string(kHiddenNameLength, '_').c_str(), O_RDWR | O_CLOEXEC));
+  if (file.get() < 0) return make_system_error(errno, "cannot open the mount's hidden file");
   // The page is read first, so that its fault waits for no reply while it locks the address space.
   char byte = 0;
   void* page =
@@ -46,6 +42,27 @@ Status record_superblock_error(const MountPoint& mount_point) {
     return make_system_error(errno, "cannot write the mount's hidden file");
   ::fsync(file.get());
   return {};
+}
+
+}  // namespace
+
+Status record_superblock_error(const MountPoint& mount_point) {
+  if (mount_point.leads_to_mount()) {
+    DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor root, open_descriptor(mount_point.get_path(), O_PATH));
+    return fail_hidden_write_back(root);
+  }
+  // Each caller of syncfs(2) has a descriptor of the mount.
+  for (const uint32_t process_id : list_other_processes()) {
+    for (const ProcessDescriptor descriptor : list_descriptors_on_device(process_id, mount_point.get_device())) {
+      const UniqueDescriptor file = duplicate_descriptor(descriptor);
+      // The process can have reused the number.
+      if (mount_point.contains(file.get()) &&
+          fail_hidden_write_back(open_node(file.get(), FUSE_ROOT_ID, O_PATH)).is_ok())
+        return {};
+    }
+  }
+  return make_error(ErrorCode::kNotFound, "the mount is no longer at {}, and no process has a usable descriptor of it",
+                    mount_point.get_path().string());
 }
 
 std::optional<std::string> make_hidden_file_reply(const fuse_in_header& request) {

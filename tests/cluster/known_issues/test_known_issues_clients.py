@@ -11,18 +11,7 @@ import pytest
 from harness import run_command
 from known_issue import expect_known_failure, mark_known_issue
 from networked_cluster import NetworkedCluster, configure_network
-from system_calls import requires_root
 from test_lock_loss import take_lock_during_pause
-from test_syncfs import check_syncfs_commits
-
-
-@requires_root
-@mark_known_issue("the kernel passes no syncfs to a mount that cannot use a block device", is_race=True)
-def test_syncfs_commits_buffered_writes_on_a_mount_without_a_block_device(cluster):
-    cluster.client_command = ["setpriv", "--bounding-set=-mknod", *cluster.client_command]
-    check_syncfs_commits(
-        cluster, (cluster.mount(), cluster.mount()), is_mapped=False, result_context=expect_known_failure
-    )
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")

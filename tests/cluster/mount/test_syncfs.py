@@ -27,7 +27,7 @@ pytestmark = [
 ]
 
 
-def check_syncfs_commits(cluster, mounts, is_mapped, result_context=contextlib.nullcontext):
+def check_syncfs_commits(cluster, mounts, is_mapped):
     data = make_data(MIB, seed=1)
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
         for name in "ab":
@@ -41,13 +41,38 @@ def check_syncfs_commits(cluster, mounts, is_mapped, result_context=contextlib.n
             sync_file_system(directory)
         kill_processes([cluster.mount_processes[mounts[0]].pid])
     assert cluster.mount_processes[mounts[0]].wait(30) == -signal.SIGKILL
-    with result_context():
-        assert [hash((mounts[1] / name).read_bytes()) for name in "ab"] == [hash(data)] * 2
+    assert [hash((mounts[1] / name).read_bytes()) for name in "ab"] == [hash(data)] * 2
 
 
 @pytest.mark.parametrize("is_mapped", [False, True])
 def test_syncfs_commits_buffered_writes_and_stores(cluster, mounts, is_mapped):
     check_syncfs_commits(cluster, mounts, is_mapped)
+
+
+@pytest.mark.parametrize("capability", ["mknod", "sys_chroot"])
+def test_syncfs_commits_buffered_writes_on_a_mount_that_cannot_create_a_device_node(cluster, capability):
+    cluster.client_command = ["setpriv", f"--bounding-set=-{capability}", *cluster.client_command]
+    check_syncfs_commits(cluster, (cluster.mount(), cluster.mount()), is_mapped=False)
+
+
+def test_a_mount_without_a_loop_device_must_be_unprivileged_and_can_commit_each_write(cluster):
+    # In this mount namespace, the control device of loop devices is /dev/null.
+    script = 'mount --make-rprivate /dev && mount --bind /dev/null /dev/loop-control && exec "$@"'
+    mount, other_mount = cluster.directory / "private", cluster.mount()
+    mount.mkdir()
+    command = ["unshare", "--mount", "sh", "-c", script, "sh", *cluster.client_command, "mount", "--foreground"]
+    command += ["--config", cluster.config, mount]
+    result = run_command(*command, check=False)
+    assert result.returncode != 0 and "without a loop device" in result.stderr and "-o unprivileged" in result.stderr
+    with subprocess.Popen([*command, "-o", "unprivileged,sync,norestart"]) as process:
+        try:
+            path = Path(f"/proc/{process.pid}/root{mount}")
+            wait_until(lambda: path.stat().st_dev != mount.stat().st_dev)
+            os.write(descriptor := os.open(path / "file", os.O_CREAT | os.O_WRONLY), b"data")
+        finally:
+            process.kill()
+    LIBC.close(descriptor)
+    assert (other_mount / "file").read_bytes() == b"data"
 
 
 def test_syncfs_commits_the_writes_that_follow_the_start_of_another_syncfs(prepare_cluster):
@@ -110,10 +135,13 @@ def test_syncfs_reports_the_lost_writes_of_a_process_that_has_exited_once(prepar
         os.fsync(file)
 
 
-def test_all_concurrent_syncfs_calls_fail_when_the_mount_is_killed(cluster):
+@pytest.mark.parametrize("is_detached", [False, True])
+def test_all_concurrent_syncfs_calls_fail_when_the_mount_is_killed(cluster, is_detached):
     mount, thread_count = cluster.mount(), 6
     descriptors = [os.open(mount / f"file{index}", os.O_CREAT | os.O_WRONLY) for index in range(thread_count)]
     sync_file_system(descriptors[0])  # With loop_syncfs, a recent kernel sends FUSE_SYNCFS only for the first call.
+    if is_detached:
+        run_command("umount", "--lazy", mount)
     for descriptor in descriptors:
         os.write(descriptor, b"data")
     with ThreadPoolExecutor(thread_count) as pool:
@@ -128,12 +156,15 @@ def test_all_concurrent_syncfs_calls_fail_when_the_mount_is_killed(cluster):
     assert [isinstance(call.exception(), OSError) for call in calls] == [True] * thread_count
 
 
-def test_all_concurrent_syncfs_calls_report_a_loss(cluster, mounts):
+@pytest.mark.parametrize("is_detached", [False, True])
+def test_all_concurrent_syncfs_calls_report_a_loss(cluster, mounts, is_detached):
     first, second = mounts
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(6) as pool:
         directories = [stack.enter_context(open_descriptor(first, os.O_RDONLY)) for _ in range(6)]
         locked_descriptor = os.open(first / "file", os.O_CREAT | os.O_WRONLY)
         stack.callback(LIBC.close, locked_descriptor)
+        if is_detached:
+            run_command("umount", "--lazy", first)
         fcntl.flock(locked_descriptor, fcntl.LOCK_EX)
         with cluster.pause_mount(first), open_descriptor(second / "file", os.O_WRONLY) as descriptor:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
