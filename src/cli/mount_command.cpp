@@ -147,7 +147,8 @@ void add_mount_command(CLI::App& app) {
   command.add_option("MOUNTPOINT", arguments->mount_point, "An existing directory")->required();
   command
       .add_option("-o,--options", arguments->options,
-                  "Options of mount(8), such as ro or noexec. A user other than root needs unprivileged")
+                  "Options of mount(8), such as ro or noexec. subdir=PATH mounts a subdirectory. A user other than "
+                  "root needs unprivileged")
       ->delimiter(',')
       ->allow_extra_args(false);
   command.add_flag("--foreground", arguments->is_foreground, "Stay attached, and log to standard error");

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "client/path/path_resolver.h"
 #include "common/log.h"
 #include "fuse/request_server.h"
 
@@ -26,6 +27,17 @@ void raise_kernel_read_ahead(const std::filesystem::path& mount_point) {
   std::ofstream(fmt::format("/sys/class/bdi/{}:{}{}/read_ahead_kb", major(status.st_dev), minor(status.st_dev),
                             major(status.st_dev) == 0 ? "" : "-fuseblk"))
       << kPageCacheReadAheadSize / kKiB;
+}
+
+// A caller in the mount does not pass the ancestors of `path`, so the mounting user needs permission to search them.
+Task<Result<InodeId>> resolve_directory(FileSystem& file_system, std::string path) {
+  if (path == "/") co_return kRootInode;
+  DCFS_CO_ASSIGN_OR_RETURN(const Identity identity, Identity::read_from_process());
+  DCFS_CO_ASSIGN_OR_RETURN(const auto found,
+                           co_await library::resolve_path(file_system, identity, path, library::LastSymlink::kFollow));
+  DCFS_CO_RETURN_IF_ERROR(found.check_inode());
+  if (!S_ISDIR(found.inode->mode())) co_return Status(ErrorCode::kNotDirectory, "not a directory");
+  co_return found.inode->inode_id();
 }
 
 // Blocks a thread until SIGINT, SIGTERM or a call of notify(). A process creates at most one. Its handlers stay, so
@@ -92,8 +104,12 @@ Status run_fuse_mount(EventLoop& loop, FileSystem& file_system, MountOptions opt
   const StopEvent stop_event;
   std::optional<RunningMount> mount;
   DCFS_RETURN_IF_ERROR(loop.run_task([&]() -> Task<Status> {
+    // An inherited mount keeps its directory, which may have another name by now.
+    const std::string subdirectory = options.inherited ? "/" : options.fuse_options.subdirectory;
+    const Result<InodeId> root = co_await resolve_directory(file_system, subdirectory);
+    DCFS_CO_RETURN_IF_ERROR(root.get_status().add_context("cannot mount the subdirectory " + subdirectory));
     DCFS_CO_ASSIGN_OR_RETURN(auto server,
-                             fuse::RequestServer::mount(file_system, mount_point, options.fuse_options,
+                             fuse::RequestServer::mount(file_system, mount_point, options.fuse_options, *root,
                                                         {.lineage_id = options.lineage_id}, options.inherited));
     mount.emplace(std::move(server));
     co_return {};

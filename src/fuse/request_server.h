@@ -12,9 +12,9 @@ namespace dcfs::fuse {
 // client's caches can answer therefore involves no other thread.
 class RequestServer {
  public:
-  // With `inherited`, it continues that mount.
+  // With `inherited`, it continues that mount, and ignores `root_inode`.
   static Result<std::unique_ptr<RequestServer>> mount(FileSystem& file_system, const std::filesystem::path& mount_point,
-                                                      const KernelOptions& fuse_options,
+                                                      const KernelOptions& fuse_options, InodeId root_inode,
                                                       const UpgradeOptions& upgrade_options,
                                                       const std::optional<InheritedMount>& inherited);
 

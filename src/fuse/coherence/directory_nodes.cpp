@@ -16,6 +16,7 @@ constexpr size_t kMaxReplyCount = 65536;
 }  // namespace
 
 InodeId DirectoryNodes::get_inode(NodeId node) const {
+  if (node == kRootNode) return root_inode_;
   const auto entry = node & kAliasFlag ? nodes_.find(node) : nodes_.end();
   return entry == nodes_.end() ? node : entry->second.inode;
 }
@@ -26,6 +27,7 @@ NodeId DirectoryNodes::find_node(const Location& location) const {
 }
 
 NodeId DirectoryNodes::get_shared_node(InodeId directory) const {
+  if (directory == root_inode_) return kRootNode;
   const auto alias = aliases_.find(directory);
   return alias == aliases_.end() ? directory : alias->second;
 }
@@ -37,6 +39,8 @@ bool DirectoryNodes::may_need_move(InodeId directory, NodeId parent) const {
 
 NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location, const Lookup& lookup) {
   using enum ReplyKind;
+  // Another client has moved the mounted directory below one of its former subdirectories.
+  if (directory == root_inode_) return add_private_alias(directory);
   const std::optional<Reply> previous = take_previous_reply(lookup.thread, location);
   restore_shared_node(lookup.required_node);
   Reply reply{.kind = choose_reply_kind(directory, location, lookup, previous),

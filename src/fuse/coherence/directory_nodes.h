@@ -15,8 +15,10 @@ class RestartLog;
 
 namespace dcfs::fuse {
 
-// The kernel's identifier of an inode. It is the inode id, except for an alias from DirectoryNodes.
+// The kernel's identifier of an inode. It is the inode id, except for an alias from DirectoryNodes and for
+// kRootNode, which is the mounted directory.
 using NodeId = uint64_t;
+inline constexpr NodeId kRootNode = 1;
 
 // Tracks where the kernel has cached each directory.
 //
@@ -41,10 +43,11 @@ class DirectoryNodes {
     NodeId required_node = 0;   // If set, the reply names this node, even if the call then gets ESTALE.
   };
 
-  explicit DirectoryNodes(client::RestartLog* restart_log = nullptr) : restart_log_(restart_log) {}
+  explicit DirectoryNodes(client::RestartLog* restart_log = nullptr, InodeId root_inode = kRootInode)
+      : restart_log_(restart_log), root_inode_(root_inode) {}
 
   InodeId get_inode(NodeId node) const;
-  bool contains(NodeId node) const { return node == kRootInode || nodes_.contains(node); }
+  bool contains(NodeId node) const { return node == kRootNode || nodes_.contains(node); }
   // Returns the node of the last reply or rename for `location`, or 0.
   NodeId find_node(const Location& location) const;
   // Returns the node that replies give to `directory`.
@@ -119,6 +122,7 @@ class DirectoryNodes {
   void clear_location(NodeId node);
 
   client::RestartLog* restart_log_;  // Optional.
+  InodeId root_inode_;
   std::unordered_map<NodeId, Node> nodes_;
   std::unordered_map<InodeId, NodeId> aliases_;  // The shared one of each directory that has one.
   std::map<Location, NodeId> nodes_by_location_;

@@ -23,10 +23,10 @@ Task<Result<std::string>> find_name(FileSystem& file_system, InodeId parent, Ino
   }
 }
 
-// Returns the path of `directory`, relative to the root directory.
-Task<Result<std::filesystem::path>> find_path(FileSystem& file_system, InodeId directory) {
+// Returns the path of `directory`, relative to `root`, or kNotFound if it is not below that.
+Task<Result<std::filesystem::path>> find_path(FileSystem& file_system, InodeId root, InodeId directory) {
   std::filesystem::path path;
-  while (directory != kRootInode && path.native().size() < kMaxPathLength) {
+  while (directory != root && path.native().size() < kMaxPathLength) {
     DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await file_system.get_attributes(directory));
     DCFS_CO_ASSIGN_OR_RETURN(const std::filesystem::path name,
                              co_await find_name(file_system, attributes.parent_id(), directory));
@@ -150,7 +150,7 @@ Task<> NestedMounts::refresh_entries() {
   covered_files_.clear();
   last_finished_refresh_ = started_refresh_count_;
   for (const std::filesystem::path& path : paths) {
-    NodeId node = kRootInode;
+    NodeId node = kRootNode;
     std::filesystem::path prefix;
     for (const std::filesystem::path& name : path) {
       const Location location{node, name};
@@ -228,7 +228,7 @@ Task<> NestedMounts::relocate_entries() {
   temporary_entries_.clear();
   co_await refresh_entries();
   for (const auto& [location, node] : moved) {
-    const auto path = co_await find_path(file_system_, nodes_.get_inode(node));
+    const auto path = co_await find_path(file_system_, nodes_.get_inode(kRootNode), nodes_.get_inode(node));
     if (path.is_ok()) co_await look_up_path(*path);
   }
   co_await refresh_entries();

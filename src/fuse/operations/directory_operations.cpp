@@ -99,7 +99,7 @@ Task<Status> DirectoryOperations::load_page(Listing& listing, InodeId inode, uin
   if (position == 0) page.push_back({1, inode, S_IFDIR});
   if (position <= 1) {
     DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await file_system_.get_attributes(inode));
-    page.push_back({2, inode == kRootInode ? inode : attributes.parent_id(), S_IFDIR});
+    page.push_back({2, inode == state_.nodes.get_inode(kRootNode) ? inode : attributes.parent_id(), S_IFDIR});
   }
   const std::string after_name(
       position < DirectoryPositions::kFirstPosition ? "" : listing.positions.find_name(position).value_or(""));

@@ -29,6 +29,8 @@ class RestartMemory {
     // Set only for a mount with a SyncDevice.
     dev_t mount_device;
     std::array<char, PATH_MAX> mount_path;
+    uint64_t root_inode;  // The mounted directory. 0 stands for the root directory of the file system.
+    uint64_t client_id;
   };
 
   static Result<RestartMemory> create();

@@ -14,6 +14,8 @@
 namespace dcfs::fuse {
 namespace {
 
+constexpr std::string_view kSubdirectoryName = "subdir";
+
 struct KernelOption {
   std::string_view name;
   uint64_t set_flags = 0;
@@ -71,6 +73,7 @@ Status make_unknown_option_error(std::string_view option) {
   std::ranges::transform(kKernelOptions, names.begin(), &KernelOption::name);
   std::ranges::transform(kDaemonOptions, std::back_inserter(names), &DaemonOption::name);
   names.push_back(kIoTimeoutName);
+  names.push_back(kSubdirectoryName);
   names.insert(names.end(), kIgnoredOptions.begin(), kIgnoredOptions.end());
   return make_error(ErrorCode::kInvalidArgument, "unknown mount option '{}'; {}", option, suggest_name(option, names));
 }
@@ -85,9 +88,18 @@ Result<KernelOptions> convert_mount_options(const std::string& source, const std
                        .mount_flags = MS_NOSUID | MS_NODEV | MS_NOATIME};
   for (const std::string& option : options) {
     if (is_ignored(option)) continue;
-    if (const size_t separator = option.find('='); option.substr(0, separator) == kIoTimeoutName) {
-      const auto extension =
-          parse_io_timeout_extension(separator == std::string::npos ? "" : option.substr(separator + 1));
+    const std::string name = option.substr(0, option.find('='));
+    const std::string value = option.substr(std::min(name.size() + 1, option.size()));
+    if (name == kSubdirectoryName) {
+      if (!value.starts_with('/')) {
+        return make_error(ErrorCode::kInvalidArgument, "mount option {}: expected a path that starts with /, got '{}'",
+                          name, value);
+      }
+      result.subdirectory = value;
+      continue;
+    }
+    if (name == kIoTimeoutName) {
+      const auto extension = parse_io_timeout_extension(value);
       if (!extension.is_ok()) {
         return make_error(extension.get_code(), "mount option {}: {}", kIoTimeoutName,
                           extension.get_status().get_message());

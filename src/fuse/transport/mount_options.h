@@ -18,6 +18,7 @@ struct KernelOptions {
   bool forces_sync_device = false;
   std::optional<Duration> io_timeout_extension = {};  // Overrides that of the configuration.
   bool disables_restart = false;
+  std::string subdirectory = "/";  // The directory of the file system that becomes the root of the mount.
 };
 
 // Converts the options of mount(8). Those that only concern mount(8) or systemd are dropped, and an unknown one is an
