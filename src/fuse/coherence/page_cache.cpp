@@ -44,8 +44,6 @@ Task<> PageCache::publish_deadlines_periodically() {
 Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length,
                                           pid_t thread, Caller caller) {
   const std::shared_ptr<void> request = sizes_.record_page_request(inode, thread, {offset, offset + length});
-  // A reply that was prepared before the first writable open can have been sent after it.
-  if (!file_system_.has_writable_pages(inode)) co_await prepare_attribute_reply(inode);
   DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,
                            co_await file_system_.read_pages(handle, offset, length, std::move(caller)));
   if (is_shut_down_) co_return Status(ErrorCode::kShutDown, "the mount is stopping");

@@ -10,6 +10,7 @@
 #include "fuse/operations/authorizer.h"
 #include "fuse/operations/range_copy.h"
 #include "fuse/procfs/thread_inspection.h"
+#include "fuse/transport/notifications.h"
 
 namespace dcfs::fuse {
 
@@ -156,7 +157,10 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   const Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
   // Only a read into the page cache has no lock owner. It can block an invalidation until PageCache knows of it.
   const bool reads_pages = file.lock_owner == 0;
-  if (reads_pages && open_files_.at(file.fh).flags.may_dirty_pages) mapped_handles_.insert(file.fh);
+  if (reads_pages && open_files_.at(file.fh).flags.may_dirty_pages && mapped_handles_.insert(file.fh).second) {
+    // A reply that was prepared before the open can have been sent after it. This notification cannot block.
+    invalidate_attributes(channel_.get_descriptor(), inode);
+  }
   const auto page_read =
       state_.split_io_tracker.record_page_read(reads_pages ? inode : 0, {transfer.offset, transfer.get_end()});
   std::optional<SplitIoTracker::InFlightRequest> in_flight_request;
