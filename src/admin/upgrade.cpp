@@ -15,8 +15,12 @@ Task<Status> finalize_upgrade(ClusterClient& cluster, std::optional<uint32_t> mi
   proto::FinalizeUpgrade::Request request;
   request.set_target_level(kMaxFeatureLevel.number);
   if (min_client_level) request.set_min_client_level(*min_client_level);
-  DCFS_CO_RETURN_IF_ERROR(
-      co_await cluster.call_leader<proto::FinalizeUpgrade>(kManagerRaftGroup, request, timeouts::kLongCallTimeout));
+  const auto response =
+      co_await cluster.call_leader<proto::FinalizeUpgrade>(kManagerRaftGroup, request, timeouts::kLongCallTimeout);
+  // A leader of an earlier release refuses the level without naming the servers to upgrade.
+  if (response.get_code() == ErrorCode::kInvalidArgument)
+    DCFS_CO_RETURN_IF_ERROR(manager::check_servers_support(status, kMaxFeatureLevel));
+  DCFS_CO_RETURN_IF_ERROR(response);
 
   // The restore of an earlier backup reads the levels from the drives. A drive that misses this call copies them from
   // the map later.

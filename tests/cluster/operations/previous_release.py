@@ -49,7 +49,7 @@ def test_no_call_fails_in_an_upgrade_a_rollback_and_a_finalized_upgrade(cluster)
     write_checkpoint(old_mount / "first", 1)
     previous_version = get_upgrade_status(cluster)["servers"][0]["version"]
     refusal = cluster.run_client_command("upgrade finalize", check=False).stderr
-    assert "upgrade every server" in refusal or "this release supports at most 3" in refusal
+    assert "upgrade every server" in refusal or "requires a newer release on these servers: 0, 1, 2" in refusal
     with run_training_job("upgrade", mounts):
         cluster.run_client_command("upgrade run", "--restart-command", make_restart_command(cluster))
         cluster.run_client_command("metadata backup", cluster.directory / "backup")
