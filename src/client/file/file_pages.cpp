@@ -28,22 +28,25 @@ Task<Result<LeaseKind>> lease_and_lock_pages(OpenFile& file, RangeLock& range_lo
 }
 
 // The kernel pads a short reply with zeros up to its cached size, and zeroes the bytes of a reply beyond that size. So
-// the size must match the `length` bytes that were read of `range`. Returns false if the read needs another attempt.
+// the size must match the `length` bytes that were read of `range` at `truncation_count`. Returns false if the read
+// needs another attempt.
 Task<Result<bool>> adjust_kernel_size(OpenFile& file, const CachedPages::Read& read, RangeLock& range_lock, Range range,
-                                      uint64_t length, LeaseKind lease) {
+                                      uint64_t length, LeaseKind lease, uint64_t truncation_count) {
   KernelCache& kernel = *file.pages.get_kernel();
   bool needs_exact_size = length < range.get_length();
   if (needs_exact_size) {
     if (kernel.may_have_larger_size(file.inode)) range_lock.release();
-    DCFS_CO_ASSIGN_OR_RETURN(needs_exact_size, co_await kernel.lower_size(file.inode, range, range.begin + length));
+    DCFS_CO_ASSIGN_OR_RETURN(needs_exact_size, co_await kernel.lower_size(file.inode, range));
   }
-  if (read.is_outdated()) co_return false;
+  // A truncation by this client outdates the read only later, and the old end must not count as the new size.
+  const auto is_truncated = [&] { return file.size_watch.get_known_size().truncation_count != truncation_count; };
+  if (read.is_outdated() || is_truncated()) co_return false;
   if (length > 0) {
-    file.size_watch.observe_size({file.size_watch.get_known_size().truncation_count, range.begin + length});
-    co_await kernel.raise_size(file.inode, range.begin + length,
-                               lease == LeaseKind::kWrite && kernel.can_dirty_pages());
+    file.size_watch.observe_size({truncation_count, range.begin + length});
+    DCFS_CO_RETURN_IF_ERROR(co_await kernel.raise_size(file.inode, range, range.begin + length,
+                                                       lease == LeaseKind::kWrite && kernel.can_dirty_pages()));
   }
-  co_return !needs_exact_size || !kernel.may_have_larger_size(file.inode);
+  co_return !is_truncated() && (!needs_exact_size || !kernel.may_have_larger_size(file.inode));
 }
 
 // The kernel repeats no write-back, so an outage must not fail it. It then goes without space credit.
@@ -83,13 +86,15 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
       continue;
     }
     read.begin_attempt(lease);
+    const uint64_t truncation_count = file.size_watch.get_known_size().truncation_count;
     DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,
                              co_await read_contents(lease == LeaseKind::kRead ? &range_lock : nullptr));
     // A writer can outdate each attempt that needs further extents. Under the write lease, they wait for no other
     // client.
     needs_write_lease |= !range_lock.is_active();
-    DCFS_CO_ASSIGN_OR_RETURN(const bool is_size_ready,
-                             co_await adjust_kernel_size(file, read, range_lock, range, get_total_size(data), lease));
+    DCFS_CO_ASSIGN_OR_RETURN(
+        const bool is_size_ready,
+        co_await adjust_kernel_size(file, read, range_lock, range, get_total_size(data), lease, truncation_count));
     if (!is_size_ready || !read.try_finish()) continue;
     file.last_page_read_time = get_time();
     co_return data;

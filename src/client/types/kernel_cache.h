@@ -22,15 +22,18 @@ class KernelCache {
   virtual Task<> update_size(InodeId inode) = 0;
   // True while the cached size may exceed FileSystem::get_known_size().
   virtual bool may_have_larger_size(InodeId /*inode*/) const { return false; }
-  // Lowers the size for the read of the pages in `range`, whose data ends at `data_end`. It waits for changes through
+  // Lowers the size for the read of the pages in `range`. It waits for changes through
   // this mount, which may need a lease. If one waits for a page itself, it fails, or returns false if that read can be
   // answered nevertheless.
-  virtual Task<Result<bool>> lower_size(InodeId inode, Range /*range*/, uint64_t /*data_end*/) {
+  virtual Task<Result<bool>> lower_size(InodeId inode, Range /*range*/) {
     co_await update_size(inode);
     co_return true;
   }
-  // Prepares the size for a reply with pages whose data ends at `end`.
-  virtual Task<> raise_size(InodeId /*inode*/, uint64_t /*end*/, bool /*is_writable*/) { co_return; }
+  // Prepares the size for the reply to that read, whose data ends at `data_end`. Fails if a thread that waits for one
+  // of its pages would zero data.
+  virtual Task<Status> raise_size(InodeId /*inode*/, Range /*range*/, uint64_t /*data_end*/, bool /*is_writable*/) {
+    co_return {};
+  }
   // Passes the dirty pages to FileSystem::write_back() and keeps them cached. Returns false if that is impossible.
   virtual Task<bool> try_write_back_pages(InodeId /*inode*/) { co_return false; }
   // Returns after the FileSystem::end_execution() of each process of the file that has exited.

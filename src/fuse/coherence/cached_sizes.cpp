@@ -1,6 +1,7 @@
 #include "fuse/coherence/cached_sizes.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "common/inode_number.h"
 #include "common/scope_exit.h"
@@ -19,12 +20,6 @@ constexpr Duration kThreadCheckInterval = 1ms;
 constexpr size_t kMaxRepliedThreadCount = 65536;
 constexpr size_t kWritePruningInterval = 1024;
 constexpr size_t kReplyPruningInterval = 256;
-
-// From a reply until it has updated the size and the page cache, the thread waits for nothing but pages.
-bool has_dropped_pages(pid_t thread) {
-  const auto is_runnable = [thread] { return get_thread_status(thread).state == ThreadStatus::State::kRunnable; };
-  return !is_runnable() && !is_waiting_for_page(thread) && !is_runnable();
-}
 
 // Empties `threads`, which has those that have sent no request since their reply.
 Task<> wait_until_replies_applied(std::set<pid_t>& threads, std::function<bool(pid_t)> is_applied) {
@@ -47,6 +42,10 @@ void CachedSizes::File::add_possible_size(uint64_t size) {
   min_size = std::min(min_size, size);
   max_size = std::max(max_size, size);
   append_offsets.add(size);
+}
+
+pid_t CachedSizes::File::get_reading_thread(Range range) const {
+  return std::ranges::find(page_reads, range.begin, [](const PageRead& read) { return read.range.begin; })->thread;
 }
 
 bool CachedSizes::may_need_lowering(InodeId inode) const {
@@ -80,26 +79,11 @@ void CachedSizes::start_lowering(InodeId inode, const std::shared_ptr<File>& fil
 }
 
 Task<> CachedSizes::lower_after_write(InodeId inode, std::shared_ptr<File> file, LateWrites::iterator write) {
-  const pid_t writer = write->first;
-  const bool has_finished = has_dropped_pages(writer);
-  bool is_applied = false;
-  // A thread that waits for a page outside the range is in its next call.
-  const auto check_applied = [&, range = write->second.expand_to_blocks()](pid_t thread) {
-    const bool is_being_read =
-        std::ranges::any_of(file->page_reads, [range](const PageRead& read) { return read.range.overlaps(range); });
-    // After a read, another waiter can get the lock of its page first.
-    const bool may_be_locked =
-        is_being_read || file->page_reads.empty() || !std::ranges::all_of(file->lowering_threads, has_applied_size);
-    return is_applied = may_be_locked ? has_dropped_pages(thread) : has_applied_size(thread);
-  };
-  for (bool is_confirmed = has_finished; !is_confirmed; is_confirmed = check_applied(writer)) {
-    std::set<pid_t> threads{writer};
-    co_await wait_until_replies_applied(threads, check_applied);
-    if (!is_applied) break;
-    // The read of the page that the thread waits for can still be in the kernel's queue.
-    co_await channel_.wait_for_queued_requests(inode);
+  if (!has_dropped_pages(write->first)) {
+    std::set<pid_t> threads{write->first};
+    co_await wait_until_replies_applied(threads, has_dropped_pages);
+    file->max_size = std::max(file->max_size, write->second.end);
   }
-  if (!has_finished) file->max_size = std::max(file->max_size, write->second.end);
   file->late_writes.erase(write);
   start_lowering(inode, file);
 }
@@ -135,14 +119,14 @@ Task<std::optional<uint64_t>> CachedSizes::increase_kernel_size(InodeId inode, b
   co_return size;
 }
 
-Task<> CachedSizes::raise_for_pages(InodeId inode, uint64_t end, bool is_writable) {
+Task<Status> CachedSizes::raise_for_pages(InodeId inode, Range range, uint64_t data_end, bool is_writable) {
   const std::shared_ptr<File> file = files_.at(inode);
   if (is_writable) {
     file->lowering_threads.clear();  // PageTruncations keeps their zeros out of the write-backs.
     co_await increase_kernel_size(inode);
-    co_return;
   }
-  if (file->min_size >= end && file->store_mutex.get_used_units() == 0) co_return;
+  if (is_writable || (file->min_size >= data_end && file->store_mutex.get_used_units() == 0))
+    co_return co_await wait_for_zeroing_threads(inode, *file, range, data_end);
   const auto is_raised = std::make_shared<bool>(false);
   size_tasks_.spawn([this, inode, file, is_raised]() -> Task<> {
     co_await increase_kernel_size(inode);
@@ -150,10 +134,48 @@ Task<> CachedSizes::raise_for_pages(InodeId inode, uint64_t end, bool is_writabl
     file->raise_progressed.notify_all();
   });
   while (!*is_raised && !file->is_raise_waiting_for_threads) co_await file->raise_progressed.wait();
-  if (*is_raised) co_return;
+  if (*is_raised) co_return co_await wait_for_zeroing_threads(inode, *file, range, data_end);
   file->zeroed_offset = std::min(file->zeroed_offset.value_or(UINT64_MAX), file->min_size);
   ++file->zeroed_reply_count;
   file->padded_pages.record_padding(file->min_size);
+  co_return co_await wait_for_zeroing_threads(inode, *file, range, std::min(data_end, file->min_size));
+}
+
+Task<Status> CachedSizes::wait_for_zeroing_threads(InodeId inode, File& file, Range range, uint64_t data_end) {
+  const auto is_within_data = [&](const auto& entry) {
+    return entry.second > range.begin && entry.second < data_end && entry.second % getpagesize() != 0;
+  };
+  while (true) {
+    const auto entry = std::ranges::find_if(file.zeroing_offsets, is_within_data);
+    if (entry == file.zeroing_offsets.end()) co_return {};
+    const pid_t thread = entry->first;
+    bool is_blocked = false;
+    std::set<pid_t> threads{thread};
+    co_await wait_until_replies_applied(threads, [&](pid_t) {
+      if (!file.zeroing_offsets.contains(thread) || has_dropped_pages(thread)) return true;
+      return is_blocked = is_waiting_for_page(thread);
+    });
+    if (is_blocked) co_return co_await interrupt_page_read(inode, file, range);
+    file.zeroing_offsets.erase(thread);
+  }
+}
+
+Task<Status> CachedSizes::interrupt_page_read(InodeId inode, const File& file, Range range) {
+  const pid_t thread = file.get_reading_thread(range);
+  const auto call = std::make_shared<Result<SystemCall>>(SystemCall());
+  CallEndDetector detector({.thread_id = static_cast<uint64_t>(thread), .get_thread_status = get_thread_status}, 0);
+  while (true) {
+    co_await notifier_.run_function([call, thread] { *call = get_system_call(thread); });
+    if (call->get_code() != ErrorCode::kUnavailable) {
+      if (call->is_ok() && ((*call)->is_splice() || (*call)->is_read())) break;
+      co_return {};
+    }
+    // A thread that keeps running has only started a read-ahead, whose error the kernel ignores.
+    if (detector.check_call_ended(/*are_requests_delayed=*/false)) break;
+    co_await sleep_for(kThreadCheckInterval);
+  }
+  co_return make_error(ErrorCode::kInterrupted, "the read at offset {} of inode {} blocks a change of the cached size",
+                       range.begin, to_inode_number(inode));
 }
 
 Task<> CachedSizes::drop_zeroed_pages(InodeId inode, File& file) {
@@ -167,6 +189,12 @@ Task<> CachedSizes::drop_zeroed_pages(InodeId inode, File& file) {
     co_await invalidation;
   }
   if (reply_count == file.zeroed_reply_count) file.zeroed_offset.reset();
+}
+
+// The truncation blocks the write-back of a dirty page. Its invalidation keeps it locked until it has been dropped.
+Task<> CachedSizes::drop_truncated_page(InodeId inode, uint64_t size) {
+  return file_system_.has_writable_pages(inode) ? notifier_.start_page_invalidation(inode, size)
+                                                : file_system_.invalidate_pages(inode, size, 1);
 }
 
 Task<> CachedSizes::wait_for_late_sizes(File& file) {
@@ -220,7 +248,7 @@ bool CachedSizes::may_be_larger(InodeId inode) const {
 }
 
 // After a failed read-ahead, the kernel unlocks the pages and sends another read for the one that it needs.
-Task<Result<bool>> CachedSizes::lower_for_pages(InodeId inode, Range range, uint64_t data_end) {
+Task<Result<bool>> CachedSizes::lower_for_pages(InodeId inode, Range range) {
   if (!may_be_larger(inode)) co_return true;
   const std::shared_ptr<File> file = files_.at(inode);
   if (const pid_t thread = std::exchange(file->shrinking_thread, 0)) {
@@ -231,24 +259,16 @@ Task<Result<bool>> CachedSizes::lower_for_pages(InodeId inode, Range range, uint
   start_lowering(inode, file);
   const std::shared_ptr<void> delay = notifier_.get_read_reply_delays().begin_delay(inode);
   const TimePoint deadline = get_time() + timeouts::kNoProgressTimeout;
-  bool is_write_blocked = false;
   uint64_t unblocked_attempt_count = file->lowering_attempt_count;
   while (file->lowering_attempt_count < unblocked_attempt_count + kAwaitedLoweringAttemptCount &&
          get_time() < deadline) {
     if (file->running_lowering_count + file->pending_lowering_count == 0) {
       if (file->late_writes.empty() || file->max_size > get_size(inode)) co_return true;
-      const auto blocked_write = std::ranges::find_if(file->late_writes, [&](const auto& write) {
-        return write.second.expand_to_blocks().overlaps(range) && is_waiting_for_page(write.first);
-      });
-      const bool was_blocked = std::exchange(is_write_blocked, blocked_write != file->late_writes.end());
-      if (is_write_blocked && !was_blocked) {
-        // The thread may have raised the size, and be blocked in its next call.
-        file->max_size = std::max(file->max_size, blocked_write->second.end);
-        start_lowering(inode, file);
-      } else if (is_write_blocked) {
-        // The thread drops the pages of its range before it raises the size.
-        if (blocked_write->second.expand_to_blocks().contains(Range{data_end, range.end})) co_return false;
-        break;
+      // Such a thread drops the pages of its range and then raises the size, while a reader can still have one of them.
+      const auto is_blocked = [](const auto& write) { return is_waiting_for_page(write.first); };
+      if (std::ranges::any_of(file->late_writes, is_blocked)) {
+        DCFS_CO_RETURN_IF_ERROR(co_await interrupt_page_read(inode, *file, range));
+        co_return false;
       }
     }
     // That request can wait for a raise, and those threads for this read.
@@ -256,10 +276,10 @@ Task<Result<bool>> CachedSizes::lower_for_pages(InodeId inode, Range range, uint
     co_await file->lowering_attempt_ended.wait_until(get_time() + kThreadCheckInterval);
     if (!file->is_resizing_thread_blocked()) unblocked_attempt_count = file->lowering_attempt_count;
   }
+  if (get_time() < deadline) DCFS_CO_RETURN_IF_ERROR(co_await interrupt_page_read(inode, *file, range));
   // An error would raise SIGBUS in a page fault, and a mapping shows the padding of its last page in any case.
   const auto wait_site = std::make_shared<WaitSite>();
-  const pid_t thread =
-      std::ranges::find(file->page_reads, range.begin, [](const PageRead& read) { return read.range.begin; })->thread;
+  const pid_t thread = file->get_reading_thread(range);
   co_await notifier_.run_function([wait_site, thread] { *wait_site = get_wait_site(thread); });
   if (*wait_site == WaitSite::kPageFault) co_return false;
   co_return make_error(ErrorCode::kIoError, "a concurrent call keeps the kernel's size of inode {} above {} bytes",
@@ -360,18 +380,27 @@ void CachedSizes::prepare_reply(proto::Attributes& attributes, pid_t thread, std
   if (file->min_size != size || file->max_size != size || file->may_exceed_max_size) {
     page_truncations_.record_reply(attributes.inode_id(), thread, size);
   }
-  if ((file->max_size > size || file->running_lowering_count > 0) && get_size(attributes.inode_id()) &&
-      !file_system_.has_writable_pages(attributes.inode_id())) {
-    file->lowering_threads.insert(thread);
+  if ((file->max_size > size || file->running_lowering_count > 0 || !file->late_writes.empty()) &&
+      get_size(attributes.inode_id())) {
+    std::erase_if(file->zeroing_offsets, [](const auto& entry) { return has_dropped_pages(entry.first); });
+    file->zeroing_offsets[thread] = size;
+    if (!file_system_.has_writable_pages(attributes.inode_id())) file->lowering_threads.insert(thread);
     record_replied_inode(attributes.inode_id(), thread);
   }
   file->add_possible_size(size);
 }
 
-void CachedSizes::prepare_unconditional_reply(proto::Attributes& attributes, pid_t thread) {
-  prepare_reply(attributes, thread);
-  const std::shared_ptr<File> file = find_file(attributes.inode_id());
-  if (!file) return;
+Task<> CachedSizes::prepare_unconditional_reply(proto::Attributes& attributes, pid_t thread) {
+  const InodeId inode = attributes.inode_id();
+  std::shared_ptr<File> file = find_file(inode);
+  // A reply that raises the size waits for no reader, and makes its thread zero the cached bytes after the old size.
+  std::optional<uint64_t> raised_size;
+  if (file && file->min_size < get_size(inode) && file->padded_pages.has_padding_below(*get_size(inode)))
+    raised_size = co_await increase_kernel_size(inode);
+  prepare_reply(attributes, thread, raised_size);
+  file = find_file(inode);
+  if (!file) co_return;
+  if (file->min_size < attributes.size()) file->zeroing_offsets[thread] = file->min_size;
   if (file->max_size > attributes.size()) file->shrinking_thread = thread;
   file->min_size = file->max_size = attributes.size();
   // The kernel has locked the inode, so no append has begun.
@@ -410,6 +439,7 @@ void CachedSizes::record_request(pid_t thread) {
   if (const std::shared_ptr<File> file = entry ? find_file(entry.mapped()) : nullptr) {
     file->replied_threads.erase(thread);
     file->lowering_threads.erase(thread);
+    file->zeroing_offsets.erase(thread);
   }
 }
 

@@ -34,15 +34,18 @@ class CachedSizes {
   // Makes it at least get_size(), and returns that value, which can have grown since. If it `precedes_reply` to a
   // request for attributes, that reply can still lower a larger size.
   Task<std::optional<uint64_t>> increase_kernel_size(InodeId inode, bool precedes_reply = false);
-  // The same before a reply with pages whose data ends at `end`. A raise can wait for threads that wait for those
-  // pages. Unless they are writable, this then returns early, and the pages are dropped before the size grows.
-  Task<> raise_for_pages(InodeId inode, uint64_t end, bool is_writable);
+  // KernelCache::raise_size(). A raise can wait for threads that wait for the pages of `range`. Unless those are
+  // writable, this then returns early, and the pages are dropped before the size grows.
+  Task<Status> raise_for_pages(InodeId inode, Range range, uint64_t data_end, bool is_writable);
   // Waits for a lowering that continues in the background, unless its next attempts fail too.
   Task<> wait_for_lowering(InodeId inode);
   // True until the kernel's size is at most get_size(), and no reply that has been sent can raise it above that.
   bool may_be_larger(InodeId inode) const;
   // KernelCache::lower_size().
-  Task<Result<bool>> lower_for_pages(InodeId inode, Range range, uint64_t data_end);
+  Task<Result<bool>> lower_for_pages(InodeId inode, Range range);
+  // Call it before the reply to a truncation to `size`. The kernel would zero the rest of that page in place, while a
+  // read that has used the old size may be copying it.
+  Task<> drop_truncated_page(InodeId inode, uint64_t size);
   // Keep the result during a truncation, an allocation or a copy by `thread`. The kernel discards all other replies
   // with attributes until that call ends.
   std::shared_ptr<void> record_resizing_request(InodeId inode, pid_t thread);
@@ -66,8 +69,8 @@ class CachedSizes {
   // make the kernel drop dirty pages. So can any change of its size, which `raised_size`, from increase_kernel_size()
   // just before, avoids.
   void prepare_reply(proto::Attributes& attributes, pid_t thread, std::optional<uint64_t> raised_size = std::nullopt);
-  // Like prepare_reply(), for SETATTR, whose reply the kernel never discards.
-  void prepare_unconditional_reply(proto::Attributes& attributes, pid_t thread);
+  // Like prepare_reply(), for SETATTR, whose reply the kernel never discards. Send it without a further suspension.
+  Task<> prepare_unconditional_reply(proto::Attributes& attributes, pid_t thread);
   // Call it just before the reply to SETATTR, LINK or CREATE. The kernel applies their size when `thread` next runs,
   // whatever has happened since, and discards the pages beyond it, even dirty ones. So increase_kernel_size() waits for
   // that.
@@ -110,6 +113,7 @@ class CachedSizes {
   struct File {
     explicit File(uint64_t size) : min_size(size), max_size(size), append_offsets(size) {}
     void add_possible_size(uint64_t size);
+    pid_t get_reading_thread(Range range) const;
     bool is_resizing_thread_blocked() const { return resizing_thread != 0 && is_waiting_for_page(resizing_thread); }
     uint64_t get_size_upper_bound() const { return may_exceed_max_size ? UINT64_MAX : max_size; }
 
@@ -136,8 +140,9 @@ class CachedSizes {
     bool may_exceed_max_size = false;  // No lowering to it has been confirmed.
     std::set<pid_t> replied_threads;   // They may not have applied their unversioned reply yet.
     pid_t locking_thread = 0;          // The one of them that keeps the inode locked until then.
-    // Their replies may have lowered the size. Each then zeroes the tail of the last page in place, and drops it.
-    std::set<pid_t> lowering_threads;
+    // By thread, the size to which its reply may have lowered the kernel's. It then zeroes the rest of that page.
+    std::map<pid_t, uint64_t> zeroing_offsets;
+    std::set<pid_t> lowering_threads;  // Those of them for which a raise waits.
     bool is_raise_waiting_for_threads = false;
     Condition raise_progressed;
     // The kernel may have zeroed cached bytes from this offset, because they were read before a raise.
@@ -164,6 +169,11 @@ class CachedSizes {
   static Task<> wait_for_late_sizes(File& file);
   // Makes may_be_larger() true until the result is destroyed.
   static std::shared_ptr<void> record_pending_lowering(const std::shared_ptr<File>& file);
+  // Waits until no thread can zero the bytes below `data_end` in the pages of `range`, which are being read.
+  Task<Status> wait_for_zeroing_threads(InodeId inode, File& file, Range range, uint64_t data_end);
+  // For a read of the pages in `range` that blocks a thread which will change the size or zero one of them. Returns
+  // kInterrupted if it belongs to a read or splice call. A page fault must be answered, because it would raise SIGBUS.
+  Task<Status> interrupt_page_read(InodeId inode, const File& file, Range range);
   Task<> drop_zeroed_pages(InodeId inode, File& file);
   Task<> lower_after_write(InodeId inode, std::shared_ptr<File> file, LateWrites::iterator write);
   void record_shrink(InodeId inode, const std::shared_ptr<File>& file);

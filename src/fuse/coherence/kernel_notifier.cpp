@@ -47,10 +47,26 @@ void start_job(NotifierThreads& threads, const std::shared_ptr<JobProgress>& pro
   });
 }
 
+Task<> wait_until_finished_or_blocked(JobProgress& progress) {
+  while (progress.is_running && !co_await progress.finished.wait_until(get_time() + kSizeCheckInterval)) {
+    const pid_t thread_id = progress.thread_id;
+    if (thread_id != 0 && is_waiting_for_page(thread_id)) break;
+  }
+}
+
 }  // namespace
 
 Task<> KernelNotifier::invalidate_pages(InodeId inode, Range range) {
   return threads_->run([inode, range](int device) { invalidate_page_range(device, inode, range); });
+}
+
+Task<> KernelNotifier::start_page_invalidation(InodeId inode, uint64_t offset) {
+  const auto progress = std::make_shared<JobProgress>();
+  start_job(*threads_, progress, [progress, inode, offset](int device) {
+    progress->thread_id = ::gettid();
+    invalidate_page_range(device, inode, Range{offset, offset + 1}.expand_to_blocks());
+  });
+  co_await wait_until_finished_or_blocked(*progress);
 }
 
 // Unlike fsync(2), it takes no lock of the inode.
@@ -117,10 +133,7 @@ Task<> KernelNotifier::raise_size(InodeId inode, uint64_t size, bool keeps_repli
     send_notification(device, FUSE_NOTIFY_STORE, fuse_notify_store_out{.nodeid = inode, .offset = size - 1, .size = 1},
                       {nullptr, 1});
   });
-  while (progress->is_running && !co_await progress->finished.wait_until(get_time() + kSizeCheckInterval)) {
-    const pid_t thread_id = progress->thread_id;
-    if (thread_id != 0 && is_waiting_for_page(thread_id)) break;
-  }
+  co_await wait_until_finished_or_blocked(*progress);
 }
 
 // No notification lowers the size.

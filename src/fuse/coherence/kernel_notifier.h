@@ -20,6 +20,8 @@ class KernelNotifier {
 
   // Unmaps the pages that overlap `range`, writes back the dirty ones, and drops them. Waits for each page's lock.
   Task<> invalidate_pages(InodeId inode, Range range);
+  // Drops the page at `offset`, but returns early if that waits for the page's read or write-back.
+  Task<> start_page_invalidation(InodeId inode, uint64_t offset);
 
   // Writes back the dirty pages and keeps them, because a device may be reading into them. It opens the file, from a
   // thread of this process. Returns false on failure. The files of one request share its `start_time`. It also returns

@@ -48,11 +48,9 @@ class PageCache : public KernelCache {
   Task<> invalidate_pages(InodeId inode, Range range, bool may_be_dirty) override;
   Task<> update_size(InodeId inode) override { return sizes_.update(inode); }
   bool may_have_larger_size(InodeId inode) const override { return sizes_.may_be_larger(inode); }
-  Task<Result<bool>> lower_size(InodeId inode, Range range, uint64_t data_end) override {
-    return sizes_.lower_for_pages(inode, range, data_end);
-  }
-  Task<> raise_size(InodeId inode, uint64_t end, bool is_writable) override {
-    return sizes_.raise_for_pages(inode, end, is_writable);
+  Task<Result<bool>> lower_size(InodeId inode, Range range) override { return sizes_.lower_for_pages(inode, range); }
+  Task<Status> raise_size(InodeId inode, Range range, uint64_t data_end, bool is_writable) override {
+    return sizes_.raise_for_pages(inode, range, data_end, is_writable);
   }
   Task<bool> try_write_back_pages(InodeId inode) override;
   Task<> wait_for_closes(InodeId inode) override { return channel_.wait_for_queued_requests(inode); }

@@ -77,9 +77,7 @@ Task<> Truncations::run_truncation(proto::SetAttributes::Request changes, Caller
                                    std::shared_ptr<Truncation> truncation) {
   caller.is_cancelled = [truncation] { return truncation->is_withdrawn; };
   Result<proto::Attributes> result = co_await file_system_.set_attributes(changes, std::move(caller));
-  // The kernel would zero the tail of this page in place, while a read that has used the old size may be copying it.
-  if (result.is_ok() && !file_system_.has_writable_pages(changes.inode_id()))
-    co_await file_system_.invalidate_pages(changes.inode_id(), changes.size(), 1);
+  if (result.is_ok()) co_await sizes_.drop_truncated_page(changes.inode_id(), changes.size());
   if (result.is_ok() || !truncation->is_withdrawn) truncation->result = std::move(result);
   changed_.notify_all();
   if (truncation->has_reply) co_await sizes_.update(changes.inode_id());

@@ -261,7 +261,7 @@ Task<Status> NamespaceOperations::confirm_size(Request& request, InodeId inode, 
 Task<> NamespaceOperations::reply_with_changed_attributes(Request& request, NodeId node, proto::Attributes attributes) {
   const InodeId inode = attributes.inode_id();
   co_await state_.sizes.wait_for_notifications(inode);
-  if (node == inode) state_.sizes.prepare_unconditional_reply(attributes, request.get_caller().pid);
+  if (node == inode) co_await state_.sizes.prepare_unconditional_reply(attributes, request.get_caller().pid);
   state_.sizes.record_unversioned_reply(node, request.get_caller().pid, /*holds_inode_lock=*/true);
   state_.ownerships.record_unconditional_reply(node, attributes);
   request.reply_attributes(attributes);

@@ -60,6 +60,10 @@ const char* find_field(const std::string& text, std::string_view label) {
 
 uint64_t parse_decimal(const char* text) { return std::strtoull(text, nullptr, 10); }
 
+bool is_page_wait_function(std::string_view name) {
+  return name.find("folio") != std::string_view::npos || name.find("page") != std::string_view::npos;
+}
+
 // `name` is "uid_map" or "gid_map".
 bool is_id_mapped(uint64_t thread_id, std::string_view name, uint64_t id) {
   const std::string text = read_thread_file(thread_id, name);
@@ -110,7 +114,14 @@ bool is_waiting_for_page(uint64_t thread_id) {
   if (!is_blocked()) return false;
   const std::string function = read_thread_file(thread_id, "wchan");
   if (function.size() <= 1) return is_blocked();
-  return function.find("folio") != std::string::npos || function.find("page") != std::string::npos;
+  return is_page_wait_function(function);
+}
+
+// One sample decides, because a thread that competes for a page's lock alternates between running and waiting.
+bool has_dropped_pages(pid_t thread) {
+  if (has_applied_reply(thread)) return true;
+  const std::string function = read_thread_file(thread, "wchan");
+  return function.size() > 1 && !is_page_wait_function(function);
 }
 
 bool is_own_thread(uint64_t thread_id) { return ::tgkill(::getpid(), static_cast<pid_t>(thread_id), 0) == 0; }
@@ -225,6 +236,11 @@ bool supports_no_append_flag() {
     return pwritev2(file.get(), &vector, 1, 0, kNoAppendFlag) == 1 || errno != EOPNOTSUPP;
   }();
   return is_supported;
+}
+
+bool SystemCall::is_read() const {
+  const auto* signature = std::ranges::find(kCallSignatures, number, &CallSignature::number);
+  return !is_32_bit && !is_in_io_uring_worker && signature != kCallSignatures.end() && !signature->is_write;
 }
 
 Result<SystemCall> get_system_call(uint64_t thread_id) {

@@ -33,6 +33,8 @@ bool is_thread_killed(uint64_t thread_id);
 bool is_own_thread(uint64_t thread_id);
 // For a thread of this process. On a kernel without symbols, every uninterruptible sleep counts.
 bool is_waiting_for_page(uint64_t thread_id);
+// For a thread that a reply has woken. Until it has updated the size and the page cache, it waits only for pages.
+bool has_dropped_pages(pid_t thread);
 
 // Returns a bit for each capability that the thread has over an inode of these owners. In another user namespace, it
 // has none unless both are mapped there.
@@ -74,6 +76,8 @@ struct SystemCall {
   bool is_splice() const;
   // True for write(2), writev(2) and pwrite(2) of a 32-bit program.
   bool is_32_bit_write_without_flags() const;
+  // True for the read(2) family.
+  bool is_read() const;
 
   int64_t number = 0;
   std::array<uint64_t, 6> arguments{};

@@ -20,7 +20,6 @@ from system_calls import (
     run_in_children,
     transfer_asynchronously,
 )
-from test_cached_sizes import check_cached_reads_during_shrinks
 from test_limits import check_memory_of_listings
 from test_mapping_races import get_lease_after_write_backs, repeat_in_child, requires_x86_64
 from test_mappings import repeat_for
@@ -133,9 +132,3 @@ def test_utimes_keeps_a_write_lease_on_a_mount_that_cannot_trace(cluster):
 @mark_known_issue("streams share their names only up to the first one that differs", is_race=True)
 def test_listings_of_a_changing_directory_stay_within_the_memory_limit(cluster):
     check_memory_of_listings(cluster, is_directory_changing=True, result_context=expect_known_failure)
-
-
-@mark_known_issue("a cached read can return zeros while two mounts append to a file and shrink it", is_race=True)
-def test_cached_reads_return_no_padding_while_two_mounts_shrink_a_file(mounts):
-    with expect_known_failure():
-        check_cached_reads_during_shrinks(mounts, [(index, {"append", "truncate"}) for index in (0, 1)])

@@ -360,12 +360,12 @@ def test_the_cached_size_follows_a_truncation_on_a_mount_that_cannot_read_descri
         assert read_with_sendfile(reader) == b"xx"
 
 
-def check_cached_reads_during_shrinks(mounts, changes):
+def check_cached_reads_during_shrinks(mounts, changes, access_mode=os.O_WRONLY):
     """Runs a process for each mount index and set of calls in `changes`. The file never has a zero byte."""
     (mounts[0] / "file").write_bytes(b"x" * 5000)
 
     def repeat_calls(mount_index, calls):
-        flags = os.O_RDONLY if calls & {"sendfile", "read"} else os.O_WRONLY | os.O_APPEND
+        flags = os.O_RDONLY if calls & {"sendfile", "read"} else access_mode | os.O_APPEND
         with open_descriptor(mounts[mount_index] / "file", flags) as descriptor:
             for _ in repeat_for(3):
                 if "sendfile" in calls:
@@ -384,6 +384,18 @@ def check_cached_reads_during_shrinks(mounts, changes):
 @pytest.mark.parametrize(("appender_index", "truncator_index"), [(0, 0), (0, 1), (1, 0)])
 def test_cached_reads_return_no_padding_beside_appends_and_truncations(mounts, appender_index, truncator_index):
     check_cached_reads_during_shrinks(mounts, [(appender_index, {"append"}), (truncator_index, {"truncate"})])
+
+
+@requires_root
+@pytest.mark.parametrize(("appender_index", "truncator_index"), [(0, 0), (0, 1), (1, 0)])
+def test_cached_reads_of_writable_pages_return_no_padding(mounts, appender_index, truncator_index):
+    changes = [(appender_index, {"append"}), (truncator_index, {"truncate"})]
+    check_cached_reads_during_shrinks(mounts, changes, os.O_RDWR)
+
+
+@requires_root
+def test_cached_reads_return_no_padding_while_two_mounts_shrink_a_file(mounts):
+    check_cached_reads_during_shrinks(mounts, [(index, {"append", "truncate"}) for index in (0, 1)])
 
 
 @requires_root
