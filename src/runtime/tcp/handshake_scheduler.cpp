@@ -5,6 +5,8 @@ namespace {
 
 // A start costs nothing in its own turn, so the time limit does not bound the steps that follow from it.
 constexpr size_t kMaxStartsPerTurn = 16;
+// A longer queue is a burst. A shorter one is not worth the memory of more threads.
+constexpr size_t kMinBurstStepCount = 8;
 
 }  // namespace
 
@@ -14,14 +16,16 @@ Task<HandshakeScheduler::HandshakeId> HandshakeScheduler::start_handshake(std::s
   co_return id;
 }
 
-Task<> HandshakeScheduler::run_step(HandshakeId id, std::function<void()> function) {
+Task<> HandshakeScheduler::run_step(HandshakeId id, std::function<void()> function, bool may_use_worker) {
   Step step;
+  step.may_use_worker = may_use_worker;
   step.is_urgent = urgent_addresses_.contains(id.peer_address);
   step.id = std::move(id);
   step.function = std::move(function);
   steps_.insert(step);
   step_added_.notify_all();
   co_await step.waiter;
+  if (step.uses_worker) co_await workers_.run_function(std::move(step.function));
 }
 
 void HandshakeScheduler::prioritize_peer(const std::string& peer_address) {
@@ -35,6 +39,10 @@ void HandshakeScheduler::prioritize_peer(const std::string& peer_address) {
   }
 }
 
+bool HandshakeScheduler::is_in_burst() const {
+  return workers_.is_busy() || std::ranges::next(steps_.begin(), kMinBurstStepCount, steps_.end()) != steps_.end();
+}
+
 Task<> HandshakeScheduler::run_steps() {
   while (true) {
     while (steps_.empty()) co_await step_added_.wait();
@@ -45,10 +53,11 @@ Task<> HandshakeScheduler::run_steps() {
       Step& step = *steps_.begin();
       step.unlink();
       step.waiter.wake();
-      if (step.function) {
-        step.function();
-      } else {
+      step.uses_worker = step.may_use_worker && is_in_burst() && workers_.try_start();
+      if (!step.function) {
         ++start_count;
+      } else if (!step.uses_worker) {
+        step.function();
       }
       if (get_time() >= deadline) break;
     }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "runtime/async/task_scope.h"
+#include "runtime/tcp/handshake_workers.h"
 
 namespace dcfs::tcp {
 
@@ -13,6 +14,8 @@ namespace dcfs::tcp {
 // The oldest handshake goes first, so that a burst completes one by one and not all at its end. After the other work
 // has had the thread for a time T, steps run for T / 2, and at least one does. A lightly loaded thread is therefore
 // delayed by one step at a time, and a saturated one still gives a share of its time to handshakes.
+//
+// During a burst, the steps of accepted connections run on worker threads instead.
 class HandshakeScheduler {
  public:
   struct HandshakeId {
@@ -26,7 +29,7 @@ class HandshakeScheduler {
   // Waits until no started handshake has a step ready.
   Task<HandshakeId> start_handshake(std::string peer_address = "");
   // Calls `function` when it is the turn of handshake `id`.
-  Task<> run_step(HandshakeId id, std::function<void()> function);
+  Task<> run_step(HandshakeId id, std::function<void()> function, bool may_use_worker = false);
   // Makes the waiting and later handshakes with `peer_address` precede all others.
   void prioritize_peer(const std::string& peer_address);
 
@@ -39,15 +42,19 @@ class HandshakeScheduler {
     HandshakeId id;
     bool is_urgent = false;
     std::function<void()> function;  // Empty for the start of a handshake.
+    bool may_use_worker = false;
+    bool uses_worker = false;
     Waiter waiter;
   };
 
+  bool is_in_burst() const;
   Task<> run_steps();
 
   uint64_t next_sequence_ = 0;
   std::set<std::string> urgent_addresses_;
   IntrusiveMultiset<Step> steps_;
   Condition step_added_;
+  HandshakeWorkers workers_;
   TaskScope scope_;
 };
 

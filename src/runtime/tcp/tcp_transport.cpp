@@ -94,7 +94,7 @@ class TcpListener : public Listener {
     const auto may_continue = [&] {
       const bool has_hello = has_begun && !(stream && stream->has_incomplete_client_hello());
       if (handshake_slots_.get_used_units() > kMaxStalledHandshakes &&
-          !(has_hello && authenticated_hosts_.contains(host)) &&
+          !(has_hello && authenticated_hosts_.contains(host)) && !(stream && stream->has_pending_step()) &&
           peer_socket.get_answer_delay() >= timeouts::kStallTimeout) {
         return false;
       }

@@ -85,25 +85,29 @@ Status TlsStream::take_protocol_error() {
 Task<Result<Role>> TlsStream::run_handshake(HandshakeScheduler& scheduler, HandshakeScheduler::HandshakeId id) {
   Result<Progress> progress = Progress::kComplete;
   const auto run_step = [&] { progress = try_operation([this] { return SSL_do_handshake(session_.get()); }); };
+  const bool is_accepting = SSL_is_server(session_.get()) == 1;
+  const auto schedule_step = [&]() -> Task<> {
+    has_pending_step_ = true;
+    // A client may fork, which it can do only while no other thread is in OpenSSL.
+    co_await scheduler.run_step(id, run_step, /*may_use_worker=*/is_accepting);
+    has_pending_step_ = false;
+    BIO* socket = SSL_get_rbio(session_.get());
+    has_incomplete_client_hello_ = BIO_number_read(socket) > 0 && BIO_number_written(socket) == 0;
+  };
   // The caller's first step is cheap, and the listener does not wait long for it.
-  if (SSL_is_server(session_.get()) == 0) {
+  if (!is_accepting) {
     run_step();
   } else {
-    co_await scheduler.run_step(id, run_step);
+    co_await schedule_step();
   }
   while (progress.is_ok() && *progress != Progress::kComplete) {
     co_await wait_for_socket(*progress);
-    co_await scheduler.run_step(id, run_step);
+    co_await schedule_step();
   }
   DCFS_CO_RETURN_IF_ERROR(progress);
   const X509* certificate = SSL_get0_peer_certificate(session_.get());
   if (certificate == nullptr) co_return Status(ErrorCode::kPermissionDenied, "the peer presented no certificate");
   co_return openssl::get_certificate_role(certificate);
-}
-
-bool TlsStream::has_incomplete_client_hello() const {
-  BIO* socket = SSL_get_rbio(session_.get());
-  return BIO_number_read(socket) > 0 && BIO_number_written(socket) == 0;
 }
 
 void TlsStream::enable_read_ahead() { SSL_set_read_ahead(session_.get(), 1); }

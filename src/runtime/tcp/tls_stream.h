@@ -24,7 +24,9 @@ class TlsStream : public ByteStream {
   // Returns the peer's role, or kPermissionDenied if either side rejects the other's certificate.
   Task<Result<Role>> run_handshake(HandshakeScheduler& scheduler, HandshakeScheduler::HandshakeId id);
   // Whether the accepting side has read a part of a ClientHello, and waits for the rest.
-  bool has_incomplete_client_hello() const;
+  bool has_incomplete_client_hello() const { return has_incomplete_client_hello_; }
+  // Whether the handshake waits for this side's processor, and not for the peer.
+  bool has_pending_step() const { return has_pending_step_; }
   void enable_read_ahead();
   Socket& get_socket() { return *socket_; }
   // Ends the use of this object.
@@ -53,6 +55,8 @@ class TlsStream : public ByteStream {
   openssl::Pointer<SSL> session_;
   uint64_t records_per_key_;
   uint64_t sent_record_count_ = 0;
+  bool has_incomplete_client_hello_ = false;
+  bool has_pending_step_ = false;
   bool is_drained_ = false;  // The last read was short and OpenSSL has buffered nothing.
 };
 
