@@ -1,5 +1,5 @@
 dcfs_add_library(common spdlog::spdlog PkgConfig::ISAL PkgConfig::TOML)
-dcfs_add_library(runtime dcfs_common dcfs_proto Boost::headers OpenSSL::SSL Threads::Threads)
+dcfs_add_library(runtime dcfs_common dcfs_proto Boost::headers OpenSSL::SSL PkgConfig::GCRYPT Threads::Threads)
 dcfs_add_library(codec dcfs_common dcfs_proto PkgConfig::ISAL)
 dcfs_add_library(drive dcfs_runtime dcfs_codec PkgConfig::URING)
 dcfs_add_library(kv dcfs_runtime PkgConfig::ROCKSDB)

@@ -21,6 +21,7 @@ target_include_directories(dcfs_fuzz_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(dcfs_fuzz_support PUBLIC dcfs_admin dcfs_fuse dcfs_server dcfs_simulation GTest::gtest)
 
 dcfs_add_fuzzer(frame 20000)
+dcfs_add_fuzzer(record 5000)
 dcfs_add_fuzzer(drive 1000)
 dcfs_add_fuzzer(raft_store 5000)
 dcfs_add_fuzzer(rpc 8)

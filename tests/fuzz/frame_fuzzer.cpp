@@ -5,31 +5,10 @@
 #include "runtime/tcp/tcp_connection.h"
 #include "runtime/tcp/wire_format.h"
 #include "simulation/simulator.h"
+#include "support/memory_stream.h"
 
 namespace dcfs {
 namespace {
-
-// Delivers fixed bytes, at most `read_size` at a time.
-class InputStream : public tcp::ByteStream {
- public:
-  InputStream(Buffer bytes, size_t read_size) : bytes_(std::move(bytes)), read_size_(read_size) {}
-
-  Task<Result<size_t>> read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) override {
-    if (bytes_.empty()) co_return tcp::make_closed_error();
-    const size_t size = std::min({read_size_, bytes_.size(), destination.size() + overflow.size()});
-    const size_t direct_size = std::min(size, destination.size());
-    std::copy_n(bytes_.data(), direct_size, destination.data());
-    std::copy_n(bytes_.data() + direct_size, size - direct_size, overflow.data());
-    bytes_ = bytes_.slice(size, bytes_.size() - size);
-    co_return size;
-  }
-  DeliveryState get_delivery_state() const override { return DeliveryState::kAcknowledged; }
-  Task<Status> write_all(BufferChain /*chain*/) override { co_return tcp::make_closed_error(); }
-
- private:
-  Buffer bytes_;
-  size_t read_size_;
-};
 
 // Returns a valid frame with changed header bytes, and mostly with a header checksum that matches them.
 Buffer make_mutated_frame(FuzzedDataProvider& input) {
@@ -48,12 +27,8 @@ Buffer make_mutated_frame(FuzzedDataProvider& input) {
 }
 
 Task<std::vector<Frame>> receive_frames(Buffer bytes, size_t read_size) {
-  tcp::TcpConnection connection(std::make_unique<InputStream>(std::move(bytes), read_size), {}, {});
-  std::vector<Frame> frames;
-  for (auto frame = co_await connection.receive(); frame.is_ok(); frame = co_await connection.receive()) {
-    frames.push_back(*std::move(frame));
-  }
-  co_return frames;
+  tcp::TcpConnection connection(std::make_unique<tcp::MemoryStream>(std::move(bytes), read_size), {}, {});
+  co_return co_await tcp::receive_all_frames(connection);
 }
 
 }  // namespace

@@ -1,6 +1,9 @@
 #include "runtime/rpc/openssl.h"
 
 #include <openssl/err.h>
+#include <openssl/hmac.h>
+
+#include "common/check.h"
 
 namespace dcfs::openssl {
 
@@ -8,6 +11,14 @@ std::string take_error_text() {
   const char* reason = ERR_reason_error_string(ERR_get_error());
   ERR_clear_error();
   return reason == nullptr ? "unknown OpenSSL error" : reason;
+}
+
+std::array<uint8_t, SHA256_DIGEST_LENGTH> expand_secret(std::span<const uint8_t> secret, std::string info) {
+  info.push_back(1);  // The number of the block.
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> block;
+  DCFS_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+                  reinterpret_cast<const uint8_t*>(info.data()), info.size(), block.data(), nullptr) != nullptr);
+  return block;
 }
 
 Result<Role> get_certificate_role(const X509* certificate) {

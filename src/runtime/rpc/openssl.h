@@ -2,7 +2,9 @@
 
 #include <openssl/ssl.h>
 
+#include <array>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "runtime/rpc/role.h"
@@ -23,6 +25,8 @@ using Pointer = std::unique_ptr<T, Deleter>;
 
 // Returns the reason of the first error in this thread's error queue, and clears the queue.
 std::string take_error_text();
+// Returns the first block of HKDF-Expand (RFC 5869) with SHA-256.
+std::array<uint8_t, SHA256_DIGEST_LENGTH> expand_secret(std::span<const uint8_t> secret, std::string info);
 // The role is the common name of the certificate's subject.
 Result<Role> get_certificate_role(const X509* certificate);
 

@@ -17,6 +17,8 @@ class ByteStream {
   virtual DeliveryState get_delivery_state() const = 0;
   // The time since the kernel received the bytes that were read last. 0 if it records no arrival times.
   virtual Duration get_read_delay() const { return {}; }
+  // The total time for which writes have waited for space in the socket.
+  virtual Duration get_total_write_wait() const { return {}; }
   // As for a Connection.
   virtual void detach_executor() {}
   virtual void attach_executor() {}
@@ -25,6 +27,8 @@ class ByteStream {
   // The end of the stream is an error.
   virtual Task<Result<size_t>> read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) = 0;
   virtual Task<Status> write_all(BufferChain chain) = 0;
+  // Like write_all(), but another write follows, for which an incomplete last packet may wait.
+  virtual Task<Status> write_part(BufferChain chain) { return write_all(std::move(chain)); }
   // Like write_all(), but the stream may refer to the memory of the buffers from `first_index` on until the peer has
   // read it.
   virtual Task<Status> write_by_reference(BufferChain chain, size_t /*first_index*/) {

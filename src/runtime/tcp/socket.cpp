@@ -219,6 +219,8 @@ Task<Result<size_t>> Socket::read_some(std::span<uint8_t> destination, std::span
 
 Task<Status> Socket::write_all(BufferChain chain) { return write_chain(std::move(chain), nullptr); }
 
+Task<Status> Socket::write_part(BufferChain chain) { return write_chain(std::move(chain), nullptr, MSG_MORE); }
+
 Task<Status> Socket::write_by_reference(BufferChain chain, size_t first_index) {
   if (!std::exchange(has_written_by_reference_, true)) {
     // Closing must discard the unsent bytes, whose memory is then reused.
@@ -238,7 +240,9 @@ Task<Status> Socket::write_chain(BufferChain chain, SplicePipe* pipe, int flags)
     if (size > 0) {
       cursor.advance(size);
     } else {
+      const TimePoint start_time = get_time();
       co_await watcher_->wait_writable();
+      total_write_wait_ += get_time() - start_time;
     }
   }
   co_return Status();

@@ -23,6 +23,7 @@ class Socket : public ByteStream {
 
   Task<Result<size_t>> read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) override;
   Task<Status> write_all(BufferChain chain) override;
+  Task<Status> write_part(BufferChain chain) override;
   Task<Status> write_by_reference(BufferChain chain, size_t first_index) override;
 
   DeliveryState get_delivery_state() const override;
@@ -34,6 +35,7 @@ class Socket : public ByteStream {
   // Updates get_read_delay() for the next bytes, which the caller then reads from the descriptor itself.
   void peek_arrival_time();
   Duration get_read_delay() const override;
+  Duration get_total_write_wait() const override { return total_write_wait_; }
   bool has_peer_closed() const;
   // Returns the time since the last write, or since the kernel accepted the connection. 0 while there are unread bytes.
   Duration get_answer_delay() const;
@@ -55,6 +57,7 @@ class Socket : public ByteStream {
   bool is_drained_ = false;  // The last read was short, so another would only return EAGAIN.
   bool has_arrival_times_ = false;
   int64_t arrival_wall_time_ = 0;  // Of the bytes that were read last, or 0.
+  Duration total_write_wait_{};
   bool has_written_by_reference_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include "common/descriptor_limit.h"
 #include "common/log.h"
 #include "common/timeouts.h"
+#include "runtime/tcp/record_connection.h"
 #include "runtime/tcp/tcp_connection.h"
 #include "runtime/tcp/tls_stream.h"
 #include "runtime/tcp/wire_format.h"
@@ -26,7 +27,8 @@ constexpr Duration kWarningInterval = 1min;
 
 struct SecurityOptions {
   Hello make_hello(TrafficClass traffic_class) const {
-    return {traffic_class, encrypt_piece_traffic || traffic_class == TrafficClass::kControl};
+    return {traffic_class, encrypt_piece_traffic || traffic_class == TrafficClass::kControl,
+            RecordCipher::is_available()};
   }
 
   Credential credential;
@@ -53,6 +55,10 @@ std::unique_ptr<Connection> create_connection(std::unique_ptr<TlsStream> stream,
   if (is_paced(own_hello.traffic_class)) stream->get_socket().enable_arrival_times();
   if (!own_hello.requires_encryption && !peer_hello.requires_encryption) {
     return std::make_unique<TcpConnection>(stream->release_socket(), peer_role, own_hello.traffic_class);
+  }
+  if (own_hello.offers_records && peer_hello.offers_records) {
+    const RecordSecrets secrets = stream->export_record_secrets();
+    return std::make_unique<RecordConnection>(stream->release_socket(), secrets, peer_role, own_hello.traffic_class);
   }
   stream->enable_read_ahead();
   return std::make_unique<TcpConnection>(std::move(stream), peer_role, own_hello.traffic_class);
@@ -137,7 +143,8 @@ class TcpListener : public Listener {
     DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream->run_handshake(handshakes_, id));
     const Result<Hello> peer_hello = co_await receive_hello(*stream);
     // Even an unsupported hello is answered, so that the peer can report both versions.
-    const Hello own_hello = peer_hello.is_ok() ? options_.make_hello(peer_hello->traffic_class) : Hello();
+    Hello own_hello = peer_hello.is_ok() ? options_.make_hello(peer_hello->traffic_class) : Hello();
+    own_hello.offers_records &= peer_hello.is_ok() && peer_hello->offers_records;
     if (peer_hello.get_code() == ErrorCode::kUnreachable) co_return peer_hello.get_status();
     DCFS_CO_RETURN_IF_ERROR(co_await send_hello(*stream, own_hello));
     DCFS_CO_RETURN_IF_ERROR(peer_hello);

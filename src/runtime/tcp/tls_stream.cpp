@@ -110,6 +110,19 @@ Task<Result<Role>> TlsStream::run_handshake(HandshakeScheduler& scheduler, Hands
   co_return openssl::get_certificate_role(certificate);
 }
 
+RecordSecrets TlsStream::export_record_secrets() const {
+  const auto export_secret = [this](bool is_from_listener, RecordCipher::Secret& secret) {
+    const std::string_view label = is_from_listener ? "EXPORTER-dcfs-listener-records" : "EXPORTER-dcfs-caller-records";
+    DCFS_CHECK(SSL_export_keying_material(session_.get(), secret.data(), secret.size(), label.data(), label.size(),
+                                          nullptr, 0, 0) == 1);
+  };
+  const bool is_listener = SSL_is_server(session_.get()) == 1;
+  RecordSecrets secrets;
+  export_secret(is_listener, secrets.sending);
+  export_secret(!is_listener, secrets.receiving);
+  return secrets;
+}
+
 void TlsStream::enable_read_ahead() { SSL_set_read_ahead(session_.get(), 1); }
 
 Task<Result<size_t>> TlsStream::read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) {

@@ -5,12 +5,13 @@
 #include "runtime/rpc/credentials.h"
 #include "runtime/rpc/openssl.h"
 #include "runtime/tcp/handshake_scheduler.h"
+#include "runtime/tcp/record_cipher.h"
 #include "runtime/tcp/socket.h"
 
 namespace dcfs::tcp {
 
 // A TLS session on a socket. Until enable_read_ahead, it reads no further than the record that it needs, so that the
-// connection can continue in plain text.
+// connection can continue without TLS.
 class TlsStream : public ByteStream {
  public:
   enum class Side { kConnecting, kAccepting };
@@ -28,6 +29,8 @@ class TlsStream : public ByteStream {
   // Whether the handshake waits for this side's processor, and not for the peer.
   bool has_pending_step() const { return has_pending_step_; }
   void enable_read_ahead();
+  // Requires a completed handshake.
+  RecordSecrets export_record_secrets() const;
   Socket& get_socket() { return *socket_; }
   // Ends the use of this object.
   std::unique_ptr<Socket> release_socket() { return std::move(socket_); }

@@ -13,13 +13,14 @@ using boost::endian::little_uint32_t;
 using boost::endian::little_uint64_t;
 
 constexpr std::array<uint8_t, 4> kMagic = {'D', 'C', 'F', 'S'};
+constexpr uint8_t kRecordsOption = 1;
 
 struct EncodedHello {
   std::array<uint8_t, kMagic.size()> magic;
   uint8_t version;
   uint8_t traffic_class;
   uint8_t requires_encryption;
-  uint8_t reserved;
+  uint8_t options;  // Unknown bits are ignored.
 };
 static_assert(sizeof(EncodedHello) == kHelloSize);
 
@@ -59,8 +60,6 @@ Status check_version(uint8_t version) {
 // The limit of 36 years keeps the arithmetic on a peer's times from overflowing.
 TimePoint decode_time(uint64_t nanoseconds) { return TimePoint(Duration(std::min(nanoseconds, uint64_t{1} << 60))); }
 
-uint32_t encode_duration(Duration duration) { return std::min<int64_t>(duration / 1us, UINT32_MAX); }
-
 EncodedHeader encode_header(const Frame& frame, uint8_t acknowledged_payload_count) {
   EncodedHeader header{.version = kWireVersion,
                        .error_code = static_cast<uint8_t>(frame.error_code),
@@ -85,8 +84,9 @@ EncodedHeader encode_header(const Frame& frame, uint8_t acknowledged_payload_cou
 }  // namespace
 
 std::array<uint8_t, kHelloSize> encode_hello(const Hello& hello) {
-  return std::bit_cast<std::array<uint8_t, kHelloSize>>(
-      EncodedHello{kMagic, kWireVersion, static_cast<uint8_t>(hello.traffic_class), hello.requires_encryption, 0});
+  const uint8_t options = hello.offers_records ? kRecordsOption : 0;
+  return std::bit_cast<std::array<uint8_t, kHelloSize>>(EncodedHello{
+      kMagic, kWireVersion, static_cast<uint8_t>(hello.traffic_class), hello.requires_encryption, options});
 }
 
 Result<Hello> decode_hello(std::span<const uint8_t, kHelloSize> bytes) {
@@ -97,7 +97,14 @@ Result<Hello> decode_hello(std::span<const uint8_t, kHelloSize> bytes) {
   if (hello.traffic_class >= kTrafficClassCount) {
     return make_error(ErrorCode::kUnsupported, "the peer uses the unknown traffic class {}", hello.traffic_class);
   }
-  return Hello{static_cast<TrafficClass>(hello.traffic_class), hello.requires_encryption != 0};
+  return Hello{static_cast<TrafficClass>(hello.traffic_class), hello.requires_encryption != 0,
+               (hello.options & kRecordsOption) != 0};
+}
+
+uint32_t encode_duration(Duration duration) { return std::min<int64_t>(duration / 1us, UINT32_MAX); }
+
+std::array<uint8_t, kFrameHeaderSize> encode_frame_header(const Frame& frame) {
+  return std::bit_cast<std::array<uint8_t, kFrameHeaderSize>>(encode_header(frame, /*acknowledged_payload_count=*/0));
 }
 
 BufferChain encode_frames(const std::vector<Frame>& frames, uint8_t acknowledged_payload_count) {

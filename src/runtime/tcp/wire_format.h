@@ -18,6 +18,7 @@ inline constexpr size_t kFrameHeaderSize = 72;
 struct Hello {
   TrafficClass traffic_class = TrafficClass::kControl;
   bool requires_encryption = true;
+  bool offers_records = false;  // An encrypted connection leaves TLS for records if both sides set it.
 };
 
 std::array<uint8_t, kHelloSize> encode_hello(const Hello& hello);
@@ -35,6 +36,9 @@ struct FrameHeader {
   uint8_t acknowledged_payload_count = 0;
 };
 
+// Returns microseconds, and saturates.
+uint32_t encode_duration(Duration duration);
+std::array<uint8_t, kFrameHeaderSize> encode_frame_header(const Frame& frame);
 // Copies the headers and messages into one allocation, and shares the payloads. The first header carries
 // `acknowledged_payload_count`.
 BufferChain encode_frames(const std::vector<Frame>& frames, uint8_t acknowledged_payload_count = 0);

@@ -11,6 +11,8 @@
 
 #include "common/files.h"
 #include "runtime/rpc/endpoint_pool.h"
+#include "runtime/tcp/record_connection.h"
+#include "runtime/tcp/tcp_connection.h"
 #include "runtime/tcp/tls_stream.h"
 #include "runtime/tcp/wire_format.h"
 #include "support/echo_method.h"
@@ -262,6 +264,33 @@ TEST_F(TcpTransportTest, EitherSideCanRequireEncryption) {
       EXPECT_TRUE((co_await connect_tls(load("client"), encode_hello({TrafficClass::kControl, false}))).is_ok());
       EXPECT_TRUE(server_hello_.requires_encryption);
     }
+  });
+}
+
+TEST_F(TcpTransportTest, AListenerUsesRecordsExactlyIfTheCallerOffersThem) {
+  loop_.run_task([&]() -> Task<> {
+    const auto server = start_server();
+    std::set<RecordCipher::Secret> distinct_secrets;
+    for (const bool offers_records : {false, true}) {
+      for (const bool uses_records : {false, true}) {
+        auto stream = *co_await connect_tls(load("client"), encode_hello({.offers_records = offers_records}));
+        EXPECT_EQ(server_hello_.offers_records, offers_records);
+        const RecordSecrets secrets = stream->export_record_secrets();
+        distinct_secrets.insert({secrets.sending, secrets.receiving});
+        std::unique_ptr<Connection> connection;
+        if (uses_records) {
+          connection = std::make_unique<RecordConnection>(stream->release_socket(), secrets, Role::kServer,
+                                                          TrafficClass::kControl);
+        } else {
+          connection = std::make_unique<TcpConnection>(std::move(stream), Role::kServer, TrafficClass::kControl);
+        }
+        // The message is longer than any TLS record that its ciphertext could seem to start.
+        std::vector<Frame> frames{{.call_id = 1, .message = std::string(70'000, 'm')}};
+        std::ignore = co_await connection->send(std::move(frames));
+        EXPECT_EQ((co_await connection->receive()).is_ok(), uses_records == offers_records);
+      }
+    }
+    EXPECT_EQ(distinct_secrets.size(), 8);
   });
 }
 
