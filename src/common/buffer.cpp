@@ -90,6 +90,21 @@ void reserve_buffer_memory(size_t size) {
   if constexpr (kUsePool) get_pool().reserve(size);
 }
 
+std::shared_ptr<void> retain_buffer_memory(size_t size) {
+  const auto byte_count = static_cast<int64_t>(size);
+  get_pool().adjust_cache_limit(byte_count);
+  return {&get_pool(), [byte_count](BufferPool* pool) { pool->adjust_cache_limit(-byte_count); }};
+}
+
+void populate_buffer_memory(size_t size) {
+  if constexpr (!kUsePool) return;
+  BufferChain buffers(size / kMiB);
+  for (Buffer& buffer : buffers) {
+    buffer = Buffer::allocate(kMiB);
+    for (size_t offset = 0; offset < buffer.size(); offset += kBlockSize) buffer.data()[offset] = 0;
+  }
+}
+
 void protect_buffer_pool_from_fork() {
   const auto unlock = [] { get_pool().get_mutex().unlock(); };
   DCFS_CHECK(pthread_atfork([] { get_pool().get_mutex().lock(); }, unlock, unlock) == 0);

@@ -71,12 +71,7 @@ void BufferPool::release(uint8_t* allocation, size_t size) {
     used_bytes -= byte_count;
     if (used_bytes == 0) cached_pages_.insert(page);
   });
-  // Allocations start at the low end of a free range, so the highest page is the last to be needed again.
-  while (cached_pages_.size() * kHugePageSize > max_cached_bytes_) {
-    uint8_t* page = cached_pages_.extract(std::prev(cached_pages_.end())).value();
-    madvise(page, kHugePageSize, MADV_DONTNEED);
-    used_bytes_by_page_.erase(page);
-  }
+  trim_cache();
 
   if (const auto next = free_by_address_.find(allocation + size); next != free_by_address_.end()) {
     size += next->second;
@@ -96,6 +91,21 @@ void BufferPool::reserve(size_t size) {
   const std::lock_guard lock(mutex_);
   for (const auto& [address, region_size] : regions_) size -= std::min(size, region_size);
   if (size > 0) add_region(size);
+}
+
+void BufferPool::adjust_cache_limit(int64_t byte_count) {
+  const std::lock_guard lock(mutex_);
+  max_cached_bytes_ += byte_count;
+  trim_cache();
+}
+
+void BufferPool::trim_cache() {
+  // Allocations start at the low end of a free range, so the highest page is the last to be needed again.
+  while (cached_pages_.size() * kHugePageSize > max_cached_bytes_) {
+    uint8_t* page = cached_pages_.extract(std::prev(cached_pages_.end())).value();
+    madvise(page, kHugePageSize, MADV_DONTNEED);
+    used_bytes_by_page_.erase(page);
+  }
 }
 
 size_t BufferPool::get_cached_bytes() const {

@@ -99,6 +99,15 @@ TEST(BufferPoolTest, FreedNeighboursServeALargerAllocation) {
   EXPECT_EQ(pool.allocate(768 * kKiB), allocations[1]);
 }
 
+TEST(BufferPoolTest, ARaisedLimitRetainsPagesUntilItIsLowered) {
+  BufferPool pool(2 * kMiB);
+  pool.adjust_cache_limit(6 * kMiB);
+  pool.release(pool.allocate(16 * kMiB), 16 * kMiB);
+  EXPECT_EQ(pool.get_cached_bytes(), 8 * kMiB);
+  pool.adjust_cache_limit(-static_cast<int64_t>(6 * kMiB));
+  EXPECT_EQ(pool.get_cached_bytes(), 2 * kMiB);
+}
+
 TEST(BufferPoolTest, AFailedAllocationCallsTheNewHandlerWithoutTheLock) {
   static BufferPool pool(4 * kMiB);
   static int call_count = 0;
