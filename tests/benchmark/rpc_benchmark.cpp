@@ -15,7 +15,7 @@ constexpr Duration kRunTime = 1s;
 constexpr size_t kSampleCount = 5000;
 
 struct Node {
-  explicit Node(const Credential& credential) : transport(create_tcp_transport(credential, false)) {}
+  Node(const Credential& credential, bool is_encrypted) : transport(create_tcp_transport(credential, is_encrypted)) {}
 
   std::unique_ptr<Transport> transport;
   RpcEndpoint endpoint{*transport};
@@ -55,15 +55,20 @@ Task<> measure_throughput(std::function<Task<>(Buffer)> send, std::string name, 
   const double gigabytes = call_count * payload_size / 1e9;
   fmt::print("{}, {}, depth {}: {:.0f} calls/s, {:.1f} CPU-us/call, {:.2f} GB/s, {:.2f} CPU-s/GB\n", name,
              format_size(payload_size), depth, call_count / seconds, cpu_seconds * 1e6 / call_count,
-             gigabytes / seconds, cpu_seconds / gigabytes);
+             gigabytes / seconds, payload_size > 0 ? cpu_seconds / gigabytes : 0);
 }
 
 Task<> run_client(Credential credential, Address address) {
   constexpr Duration kSleepTime = 100us;
   co_await measure_latency("timer lateness", kSleepTime, [&] { return sleep_for(kSleepTime); });
-  Node client(credential);
-  for (const TrafficClass traffic_class : {TrafficClass::kClientWrite, TrafficClass::kControl}) {
-    const std::string name = traffic_class == TrafficClass::kControl ? "TLS" : "plain";
+  for (const bool is_encrypted : {false, true}) {
+    Node client(credential, is_encrypted);
+    const TrafficClass traffic_class = TrafficClass::kClientWrite;
+    const std::string name = is_encrypted ? "encrypted" : "plain";
+    const auto connect = [&](Buffer) -> Task<> {
+      DCFS_CHECK((co_await client.transport->connect(address, traffic_class)).is_ok());
+    };
+    if (is_encrypted) co_await measure_throughput(connect, "handshake", 0, 64);
     const auto send = [&](Buffer payload) { return send_payload(client.endpoint, address, traffic_class, payload); };
     co_await measure_latency(name + ", round trip", 0s, [&] { return send({}); });
     co_await measure_throughput(send, name, 64, 256);
@@ -82,7 +87,7 @@ void run_benchmark(const Address& address) {
   EventLoop server_loop("server");
   std::optional<Node> server;
   server_loop.run_function([&] {
-    server.emplace(credential);
+    server.emplace(credential, /*is_encrypted=*/false);
     server->service.add_method<Echo>(
         Role::kClient, [](Echo::Request request, CallContext&) -> Task<Result<Echo::Response>> { co_return request; });
     if (const Status status = server->endpoint.listen(address); !status.is_ok()) fail_check(status.to_string());

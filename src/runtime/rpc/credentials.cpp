@@ -13,6 +13,7 @@
 #include "common/files.h"
 #include "common/units.h"
 #include "runtime/rpc/openssl.h"
+#include "runtime/rpc/session_tickets.h"
 
 namespace dcfs {
 namespace {
@@ -89,7 +90,7 @@ ClusterId compute_cluster_id(const X509* authority) {
 Result<std::shared_ptr<SSL_CTX>> create_tls_context(const Identity& identity, X509* authority) {
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
-  // Session tickets are disabled because they would arrive after a connection has switched to plain text.
+  // OpenSSL's own tickets are disabled because they would arrive after a connection has left TLS.
   // The key exchange is part of the protocol, like the cipher: with P-384, a handshake takes five times the CPU time.
   const bool is_configured =
       context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
@@ -105,6 +106,15 @@ Result<std::shared_ptr<SSL_CTX>> create_tls_context(const Identity& identity, X5
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);  // Frames carry their own lengths.
   return owner;
+}
+
+std::shared_ptr<const TicketIssuer> create_ticket_issuer(const EVP_PKEY* key) {
+  std::array<uint8_t, 32> bytes{};
+  size_t size = bytes.size();
+  const bool has_bytes = EVP_PKEY_get_raw_private_key(key, bytes.data(), &size) == 1 && size == bytes.size();
+  auto issuer = has_bytes ? std::make_shared<const TicketIssuer>(bytes) : nullptr;
+  OPENSSL_cleanse(bytes.data(), bytes.size());
+  return issuer;
 }
 
 }  // namespace
@@ -134,9 +144,13 @@ Result<Credential> Credential::parse(const std::string& pem) {
     return Status(ErrorCode::kInvalidArgument, "the certificate was not issued by the authority in the file");
   }
   Credential credential;
-  DCFS_ASSIGN_OR_RETURN(credential.role_, openssl::get_certificate_role(identity.certificate.get()));
+  DCFS_ASSIGN_OR_RETURN(const PeerIdentity holder, openssl::get_certificate_identity(identity.certificate.get()));
+  credential.role_ = holder.role;
   DCFS_ASSIGN_OR_RETURN(credential.tls_context_, create_tls_context(identity, authority.get()));
   credential.cluster_id_ = compute_cluster_id(authority.get());
+  credential.ticket_cache_ = std::make_shared<TicketCache>();
+  if (holder.role == Role::kServer) credential.ticket_issuer_ = create_ticket_issuer(identity.key.get());
+  if (credential.ticket_issuer_) credential.ticket_cache_->set_ticket(credential.ticket_issuer_->issue_ticket(holder));
   return credential;
 }
 

@@ -11,6 +11,9 @@ struct ssl_ctx_st;
 
 namespace dcfs {
 
+class TicketCache;
+class TicketIssuer;
+
 // A private key, its certificate and the cluster's certificate authority, from one PEM file.
 class Credential {
  public:
@@ -20,6 +23,9 @@ class Credential {
   const ClusterId& get_cluster_id() const { return cluster_id_; }
   // An OpenSSL context that presents this credential and trusts only its authority. Shared by all copies and threads.
   ssl_ctx_st* get_tls_context() const { return tls_context_.get(); }
+  // Both are shared like the context. Only a server has an issuer.
+  TicketCache& get_ticket_cache() const { return *ticket_cache_; }
+  const TicketIssuer* get_ticket_issuer() const { return ticket_issuer_.get(); }
 
  private:
   Credential() = default;
@@ -28,6 +34,8 @@ class Credential {
   Role role_ = Role::kClient;
   ClusterId cluster_id_;
   std::shared_ptr<ssl_ctx_st> tls_context_;
+  std::shared_ptr<TicketCache> ticket_cache_;
+  std::shared_ptr<const TicketIssuer> ticket_issuer_;
 };
 
 // Creates a new cluster identity in `directory`: client.pem, administrator.pem and server.pem, each with mode 0600.

@@ -21,11 +21,13 @@ std::array<uint8_t, SHA256_DIGEST_LENGTH> expand_secret(std::span<const uint8_t>
   return block;
 }
 
-Result<Role> get_certificate_role(const X509* certificate) {
+Result<PeerIdentity> get_certificate_identity(const X509* certificate) {
   std::array<char, ub_common_name + 1> name{};
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> key_digest{};
+  DCFS_CHECK(X509_pubkey_digest(certificate, EVP_sha256(), key_digest.data(), nullptr) == 1);
   for (const Role role : kAllRoles) {
-    if (get_role_name(role) == name.data()) return role;
+    if (get_role_name(role) == name.data()) return PeerIdentity{role, key_digest};
   }
   return make_error(ErrorCode::kPermissionDenied, "the certificate has the unknown role \"{}\"", name.data());
 }

@@ -7,7 +7,7 @@
 #include <span>
 #include <string>
 
-#include "runtime/rpc/role.h"
+#include "runtime/rpc/session_tickets.h"
 
 // Helpers shared by the code that calls OpenSSL.
 namespace dcfs::openssl {
@@ -28,6 +28,6 @@ std::string take_error_text();
 // Returns the first block of HKDF-Expand (RFC 5869) with SHA-256.
 std::array<uint8_t, SHA256_DIGEST_LENGTH> expand_secret(std::span<const uint8_t> secret, std::string info);
 // The role is the common name of the certificate's subject.
-Result<Role> get_certificate_role(const X509* certificate);
+Result<PeerIdentity> get_certificate_identity(const X509* certificate);
 
 }  // namespace dcfs::openssl

@@ -35,16 +35,24 @@ struct SecurityOptions {
   bool encrypt_piece_traffic;
 };
 
-Task<Status> send_hello(TlsStream& stream, Hello hello) {
-  return stream.write_all({Buffer::copy_from(encode_hello(hello))});
+Task<Status> read_exactly(TlsStream& stream, std::span<uint8_t> bytes) {
+  while (!bytes.empty()) {
+    DCFS_CO_ASSIGN_OR_RETURN(const size_t size, co_await stream.read_some(bytes, {}));
+    bytes = bytes.subspan(size);
+  }
+  co_return Status();
+}
+
+std::span<uint8_t> get_bytes(SessionTicket& ticket) { return {reinterpret_cast<uint8_t*>(&ticket), sizeof(ticket)}; }
+
+Task<Status> send_hello(TlsStream& stream, Hello hello, std::optional<SessionTicket> ticket = std::nullopt) {
+  return stream.write_all(
+      {Buffer::copy_from(encode_hello(hello)), ticket ? Buffer::copy_from(get_bytes(*ticket)) : Buffer()});
 }
 
 Task<Result<Hello>> receive_hello(TlsStream& stream) {
   std::array<uint8_t, kHelloSize> bytes;
-  for (size_t offset = 0; offset < bytes.size();) {
-    DCFS_CO_ASSIGN_OR_RETURN(const size_t size, co_await stream.read_some(std::span(bytes).subspan(offset), {}));
-    offset += size;
-  }
+  DCFS_CO_RETURN_IF_ERROR(co_await read_exactly(stream, bytes));
   co_return decode_hello(bytes);
 }
 
@@ -140,15 +148,19 @@ class TcpListener : public Listener {
     const HandshakeScheduler::HandshakeId id = co_await handshakes_.start_handshake();
     if (socket->has_peer_closed()) co_return make_closed_error();
     stream = std::make_unique<TlsStream>(std::move(socket), options_.credential, TlsStream::Side::kAccepting);
-    DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream->run_handshake(handshakes_, id));
+    DCFS_CO_ASSIGN_OR_RETURN(const PeerIdentity peer, co_await stream->run_handshake(handshakes_, id));
     const Result<Hello> peer_hello = co_await receive_hello(*stream);
     // Even an unsupported hello is answered, so that the peer can report both versions.
     Hello own_hello = peer_hello.is_ok() ? options_.make_hello(peer_hello->traffic_class) : Hello();
     own_hello.offers_records &= peer_hello.is_ok() && peer_hello->offers_records;
     if (peer_hello.get_code() == ErrorCode::kUnreachable) co_return peer_hello.get_status();
-    DCFS_CO_RETURN_IF_ERROR(co_await send_hello(*stream, own_hello));
+    const TicketIssuer* issuer = options_.credential.get_ticket_issuer();
+    std::optional<SessionTicket> ticket;
+    if (peer_hello.is_ok() && peer_hello->transfers_ticket && issuer != nullptr) ticket = issuer->issue_ticket(peer);
+    own_hello.transfers_ticket = ticket.has_value();
+    DCFS_CO_RETURN_IF_ERROR(co_await send_hello(*stream, own_hello, ticket));
     DCFS_CO_RETURN_IF_ERROR(peer_hello);
-    co_return create_connection(std::move(stream), peer_role, own_hello, *peer_hello);
+    co_return create_connection(std::move(stream), peer.role, own_hello, *peer_hello);
   }
 
   Address address_;
@@ -211,10 +223,19 @@ class TcpTransport : public Transport {
   }
 
   Task<Result<Hello>> authenticate_listener(TlsStream& stream, HandshakeScheduler::HandshakeId id, Hello own_hello) {
-    DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream.run_handshake(handshakes_, id));
-    DCFS_CO_RETURN_IF_ERROR(check_listener_role(peer_role));
+    TicketCache& ticket_cache = options_.credential.get_ticket_cache();
+    if (const std::optional<SessionTicket> ticket = ticket_cache.get_ticket()) stream.offer_ticket(*ticket);
+    DCFS_CO_ASSIGN_OR_RETURN(const PeerIdentity peer, co_await stream.run_handshake(handshakes_, id));
+    DCFS_CO_RETURN_IF_ERROR(check_listener_role(peer.role));
+    own_hello.transfers_ticket = !stream.has_used_ticket();
     DCFS_CO_RETURN_IF_ERROR(co_await send_hello(stream, own_hello));
-    co_return co_await receive_hello(stream);
+    DCFS_CO_ASSIGN_OR_RETURN(const Hello peer_hello, co_await receive_hello(stream));
+    if (peer_hello.transfers_ticket) {
+      SessionTicket ticket{};
+      DCFS_CO_RETURN_IF_ERROR(co_await read_exactly(stream, get_bytes(ticket)));
+      ticket_cache.set_ticket(ticket);
+    }
+    co_return peer_hello;
   }
 
   static Task<Result<Hello>> run_until_stalled(const TlsStream& stream, Task<Result<Hello>> handshake) {

@@ -27,16 +27,59 @@ bool is_certificate_alert(int reason) {
          reason == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE;
 }
 
+// Returns null on an allocation failure, and the handshake then uses certificates.
+SSL_SESSION* create_ticket_session(SSL* session, const SessionTicket& ticket) {
+  constexpr std::array<uint8_t, 2> kCipherId{0x13, 0x01};  // TLS_AES_128_GCM_SHA256.
+  SSL_SESSION* result = SSL_SESSION_new();
+  if (result != nullptr && SSL_SESSION_set1_master_key(result, ticket.key.data(), ticket.key.size()) == 1 &&
+      SSL_SESSION_set_cipher(result, SSL_CIPHER_find(session, kCipherId.data())) == 1 &&
+      SSL_SESSION_set_protocol_version(result, TLS1_3_VERSION) == 1) {
+    return result;
+  }
+  SSL_SESSION_free(result);
+  return nullptr;
+}
+
 }  // namespace
 
 TlsStream::TlsStream(std::unique_ptr<Socket> socket, const Credential& credential, Side side, uint64_t records_per_key)
-    : socket_(std::move(socket)), session_(SSL_new(credential.get_tls_context())), records_per_key_(records_per_key) {
+    : socket_(std::move(socket)),
+      session_(SSL_new(credential.get_tls_context())),
+      ticket_issuer_(credential.get_ticket_issuer()),
+      records_per_key_(records_per_key) {
   DCFS_CHECK(session_ && SSL_set_fd(session_.get(), socket_->get_descriptor()) == 1);
   if (side == Side::kConnecting) {
     SSL_set_connect_state(session_.get());
   } else {
     SSL_set_accept_state(session_.get());
+    // A listener that verifies its peers resumes no session without a context.
+    constexpr uint8_t kContext = 0;
+    DCFS_CHECK(SSL_set_session_id_context(session_.get(), &kContext, sizeof(kContext)) == 1);
+    if (ticket_issuer_ != nullptr) SSL_set_psk_find_session_callback(session_.get(), find_accepted_session);
   }
+  DCFS_CHECK(SSL_set_app_data(session_.get(), this) == 1);
+}
+
+void TlsStream::offer_ticket(const SessionTicket& ticket) {
+  ticket_ = ticket;
+  SSL_set_psk_use_session_callback(session_.get(), get_offered_session);
+}
+
+int TlsStream::get_offered_session(SSL* session, const EVP_MD* /*digest*/, const uint8_t** name, size_t* name_size,
+                                   SSL_SESSION** result) {
+  const SessionTicket& ticket = static_cast<TlsStream*>(SSL_get_app_data(session))->ticket_.value();
+  *name = reinterpret_cast<const uint8_t*>(&ticket.name);
+  *name_size = sizeof(ticket.name);
+  *result = create_ticket_session(session, ticket);
+  return 1;
+}
+
+// OpenSSL selects the first ticket for which this returns a session, and fails unless the peer has that ticket's key.
+int TlsStream::find_accepted_session(SSL* session, const uint8_t* name, size_t name_size, SSL_SESSION** result) {
+  TlsStream& stream = *static_cast<TlsStream*>(SSL_get_app_data(session));
+  stream.ticket_ = stream.ticket_issuer_->find_ticket({name, name_size});
+  *result = stream.ticket_ ? create_ticket_session(session, *stream.ticket_) : nullptr;
+  return 1;
 }
 
 template <typename Operation>
@@ -82,7 +125,7 @@ Status TlsStream::take_protocol_error() {
                     text);
 }
 
-Task<Result<Role>> TlsStream::run_handshake(HandshakeScheduler& scheduler, HandshakeScheduler::HandshakeId id) {
+Task<Result<PeerIdentity>> TlsStream::run_handshake(HandshakeScheduler& scheduler, HandshakeScheduler::HandshakeId id) {
   Result<Progress> progress = Progress::kComplete;
   const auto run_step = [&] { progress = try_operation([this] { return SSL_do_handshake(session_.get()); }); };
   const bool is_accepting = SSL_is_server(session_.get()) == 1;
@@ -105,9 +148,12 @@ Task<Result<Role>> TlsStream::run_handshake(HandshakeScheduler& scheduler, Hands
     co_await schedule_step();
   }
   DCFS_CO_RETURN_IF_ERROR(progress);
+  if (has_used_ticket() && ticket_) {
+    co_return is_accepting ? TicketIssuer::get_holder(*ticket_) : PeerIdentity{.role = Role::kServer};
+  }
   const X509* certificate = SSL_get0_peer_certificate(session_.get());
   if (certificate == nullptr) co_return Status(ErrorCode::kPermissionDenied, "the peer presented no certificate");
-  co_return openssl::get_certificate_role(certificate);
+  co_return openssl::get_certificate_identity(certificate);
 }
 
 RecordSecrets TlsStream::export_record_secrets() const {

@@ -19,11 +19,16 @@ class TlsStream : public ByteStream {
   // RFC 8446 allows 2^24.5 records for an AES-GCM key, and OpenSSL never updates a key by itself.
   static constexpr uint64_t kRecordsPerKey = 1 << 24;
 
+  // An accepting side's `credential` must outlive the handshake.
   TlsStream(std::unique_ptr<Socket> socket, const Credential& credential, Side side,
             uint64_t records_per_key = kRecordsPerKey);
 
-  // Returns the peer's role, or kPermissionDenied if either side rejects the other's certificate.
-  Task<Result<Role>> run_handshake(HandshakeScheduler& scheduler, HandshakeScheduler::HandshakeId id);
+  // Makes the connecting side offer `ticket` instead of its certificate. Call it before the handshake.
+  void offer_ticket(const SessionTicket& ticket);
+  // Whether the completed handshake has used a ticket.
+  bool has_used_ticket() const { return SSL_session_reused(session_.get()) == 1; }
+  // Returns the peer's identity, or kPermissionDenied if either side rejects the other's certificate.
+  Task<Result<PeerIdentity>> run_handshake(HandshakeScheduler& scheduler, HandshakeScheduler::HandshakeId id);
   // Whether the accepting side has read a part of a ClientHello, and waits for the rest.
   bool has_incomplete_client_hello() const { return has_incomplete_client_hello_; }
   // Whether the handshake waits for this side's processor, and not for the peer.
@@ -45,6 +50,11 @@ class TlsStream : public ByteStream {
  private:
   enum class Progress { kComplete, kNeedsRead, kNeedsWrite };
 
+  // The callbacks of OpenSSL for pre-shared keys.
+  static int get_offered_session(SSL* session, const EVP_MD* digest, const uint8_t** name, size_t* name_size,
+                                 SSL_SESSION** result);
+  static int find_accepted_session(SSL* session, const uint8_t* name, size_t name_size, SSL_SESSION** result);
+
   // Calls `operation`, an OpenSSL function that returns 1 on success.
   template <typename Operation>
   Result<Progress> try_operation(Operation operation);
@@ -56,6 +66,8 @@ class TlsStream : public ByteStream {
 
   std::unique_ptr<Socket> socket_;
   openssl::Pointer<SSL> session_;
+  const TicketIssuer* ticket_issuer_;
+  std::optional<SessionTicket> ticket_;  // The one that the connecting side has offered.
   uint64_t records_per_key_;
   uint64_t sent_record_count_ = 0;
   bool has_incomplete_client_hello_ = false;

@@ -14,6 +14,7 @@ using boost::endian::little_uint64_t;
 
 constexpr std::array<uint8_t, 4> kMagic = {'D', 'C', 'F', 'S'};
 constexpr uint8_t kRecordsOption = 1;
+constexpr uint8_t kTicketOption = 2;
 
 struct EncodedHello {
   std::array<uint8_t, kMagic.size()> magic;
@@ -84,7 +85,7 @@ EncodedHeader encode_header(const Frame& frame, uint8_t acknowledged_payload_cou
 }  // namespace
 
 std::array<uint8_t, kHelloSize> encode_hello(const Hello& hello) {
-  const uint8_t options = hello.offers_records ? kRecordsOption : 0;
+  const uint8_t options = (hello.offers_records ? kRecordsOption : 0) | (hello.transfers_ticket ? kTicketOption : 0);
   return std::bit_cast<std::array<uint8_t, kHelloSize>>(EncodedHello{
       kMagic, kWireVersion, static_cast<uint8_t>(hello.traffic_class), hello.requires_encryption, options});
 }
@@ -98,7 +99,7 @@ Result<Hello> decode_hello(std::span<const uint8_t, kHelloSize> bytes) {
     return make_error(ErrorCode::kUnsupported, "the peer uses the unknown traffic class {}", hello.traffic_class);
   }
   return Hello{static_cast<TrafficClass>(hello.traffic_class), hello.requires_encryption != 0,
-               (hello.options & kRecordsOption) != 0};
+               (hello.options & kRecordsOption) != 0, (hello.options & kTicketOption) != 0};
 }
 
 uint32_t encode_duration(Duration duration) { return std::min<int64_t>(duration / 1us, UINT32_MAX); }

@@ -18,7 +18,8 @@ inline constexpr size_t kFrameHeaderSize = 72;
 struct Hello {
   TrafficClass traffic_class = TrafficClass::kControl;
   bool requires_encryption = true;
-  bool offers_records = false;  // An encrypted connection leaves TLS for records if both sides set it.
+  bool offers_records = false;    // An encrypted connection leaves TLS for records if both sides set it.
+  bool transfers_ticket = false;  // The caller asks for a SessionTicket, and the listener sends one after its hello.
 };
 
 std::array<uint8_t, kHelloSize> encode_hello(const Hello& hello);

@@ -305,6 +305,57 @@ TEST_F(TcpTransportTest, CertificateDeterminesTheRole) {
   });
 }
 
+TEST_F(TcpTransportTest, ATicketReplacesTheCertificateAtEveryServerAndKeepsItsRole) {
+  loop_.run_task([&]() -> Task<> {
+    for (const std::string name : {"client", "administrator", "server"}) {
+      const Credential credential = load(name);
+      Node client(credential, true);
+      auto server = start_server();
+      if (name != "server") EXPECT_TRUE((co_await call(client)).is_ok());
+      SSL_CTX_set_cert_cb(credential.get_tls_context(), [](SSL*, void*) { return 0; }, nullptr);
+      server = start_server("server", true, Role::kAdministrator);
+      EXPECT_THAT((co_await call(client)).to_string(),
+                  HasSubstr(name == "client" ? "the caller has the client role" : "ok"));
+    }
+  });
+}
+
+TEST_F(TcpTransportTest, AnAlteredTicketIsRejected) {
+  loop_.run_task([&]() -> Task<> {
+    const auto server = start_server();
+    const Credential credential = load("client");
+    const auto transport = create_tcp_transport(credential, true);
+    EXPECT_TRUE((co_await transport->connect(address_, TrafficClass::kControl)).is_ok());
+    SSL_CTX_set_cert_cb(credential.get_tls_context(), [](SSL*, void*) { return 0; }, nullptr);
+    const SessionTicket ticket = credential.get_ticket_cache().get_ticket().value();
+    for (size_t offset = 0; offset <= sizeof(ticket); ++offset) {
+      SessionTicket altered = ticket;
+      if (offset < sizeof(ticket)) ++reinterpret_cast<uint8_t*>(&altered)[offset];
+      credential.get_ticket_cache().set_ticket(altered);
+      EXPECT_EQ((co_await transport->connect(address_, TrafficClass::kControl)).is_ok(), offset == sizeof(ticket))
+          << offset;
+    }
+  });
+}
+
+TEST_F(TcpTransportTest, ATicketIsPrivateToItsHolderAndAuthenticatesOnlyTheClustersServers) {
+  loop_.run_task([&]() -> Task<> {
+    auto server = start_server();
+    const std::array credentials{load("client"), load("client")};
+    Node client(credentials[0], true);
+    Node other_client(credentials[1], true);
+    EXPECT_TRUE((co_await call(client)).is_ok() && (co_await call(other_client)).is_ok());
+    EXPECT_NE(credentials[0].get_ticket_cache().get_ticket().value().key,
+              credentials[1].get_ticket_cache().get_ticket().value().key);
+    for (const std::string name : {"client", "administrator", "foreign/server"}) {
+      server = start_server(name);
+      EXPECT_EQ((co_await client.transport->connect(address_, TrafficClass::kControl)).get_code(),
+                ErrorCode::kPermissionDenied)
+          << name;
+    }
+  });
+}
+
 TEST_F(TcpTransportTest, ForeignOrMissingCertificateIsRejected) {
   loop_.run_task([&]() -> Task<> {
     const auto server = start_server();
