@@ -158,6 +158,11 @@ void define_client(py::module_& module) {
              return py::make_tuple(result.f_bsize, result.f_frsize, result.f_blocks, result.f_bfree, result.f_bavail,
                                    result.f_files, result.f_ffree, result.f_favail, result.f_flag, result.f_namemax);
            })
+      .def("get_usage",
+           [](Client& self, Path path) {
+             const dcfs::Usage usage = wrap_method(&dcfs::Client::get_usage)(self, path);
+             return py::make_tuple(usage.byte_count, usage.inode_count);
+           })
       .def("list_directory",
            [](Client& self, Path path) {
              py::list entries;

@@ -49,6 +49,8 @@ int dcfs_statvfs(dcfs_client* client, struct statvfs* statistics);
 
 int dcfs_stat(dcfs_client* client, const char* path, struct stat* status);
 int dcfs_lstat(dcfs_client* client, const char* path, struct stat* status);
+// Sums the committed file bytes and the inodes of `path` and of everything below it, like `dcfs usage`.
+int dcfs_get_usage(dcfs_client* client, const char* path, uint64_t* byte_count, uint64_t* inode_count);
 int dcfs_mkdir(dcfs_client* client, const char* path, mode_t mode);
 int dcfs_rmdir(dcfs_client* client, const char* path);
 int dcfs_unlink(dcfs_client* client, const char* path);

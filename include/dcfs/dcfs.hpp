@@ -95,6 +95,11 @@ class ReadQueue {
   detail::UniqueHandle<dcfs_read_queue, dcfs_destroy_read_queue> queue_;
 };
 
+struct Usage {
+  uint64_t byte_count = 0;
+  uint64_t inode_count = 0;
+};
+
 struct DirectoryEntry {
   std::string name;
   uint64_t inode_id = 0;
@@ -140,6 +145,11 @@ class Client {
     struct statvfs statistics{};
     detail::check_result(dcfs_statvfs(get(), &statistics));
     return statistics;
+  }
+  Usage get_usage(const std::string& path) const {
+    Usage usage;
+    detail::check_result(dcfs_get_usage(get(), convert_name(path), &usage.byte_count, &usage.inode_count));
+    return usage;
   }
   void mkdir(const std::string& path, mode_t mode = 0777) const {
     detail::check_result(dcfs_mkdir(get(), convert_name(path), mode));

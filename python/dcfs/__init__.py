@@ -6,7 +6,7 @@
 Installing the package also registers dcfs:// with fsspec.
 """
 
-from dcfs._client import RENAME_EXCHANGE, RENAME_NOREPLACE, Client, DirectoryEntry
+from dcfs._client import RENAME_EXCHANGE, RENAME_NOREPLACE, Client, DirectoryEntry, Usage
 from dcfs._file import File
 
-__all__ = ["RENAME_EXCHANGE", "RENAME_NOREPLACE", "Client", "DirectoryEntry", "File"]
+__all__ = ["RENAME_EXCHANGE", "RENAME_NOREPLACE", "Client", "DirectoryEntry", "File", "Usage"]

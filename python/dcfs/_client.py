@@ -34,6 +34,11 @@ class DirectoryEntry(NamedTuple):
     file_type: int  # stat.S_IFREG, stat.S_IFDIR and so on.
 
 
+class Usage(NamedTuple):
+    bytes: int
+    inodes: int
+
+
 class _NullByteError(OSError, ValueError):
     """The os module raises ValueError for it, and libdcfs gives EINVAL."""
 
@@ -162,6 +167,10 @@ class Client:
 
     def statvfs(self) -> os.statvfs_result:
         return os.statvfs_result(self._native.statvfs())
+
+    def usage(self, path: AnyPath) -> Usage:
+        """Returns the committed file bytes and the inodes of `path` and everything below it, like `dcfs usage`."""
+        return Usage(*_call_on_paths(self._native.get_usage, [path]))
 
     def exists(self, path: AnyPath) -> bool:
         """Unlike os.path.exists(), raises the errors that leave the answer unknown."""

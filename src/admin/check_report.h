@@ -35,6 +35,7 @@ struct CheckReport {
   uint64_t unavailable_stripe_count = 0;         // Unreadable.
   uint64_t unavailable_pinned_stripe_count = 0;  // Only the latest backup refers to them.
   uint64_t unchecked_stripe_count = 0;           // Drives that gave no answer decide whether they are readable.
+  uint64_t corrected_usage_count = 0;  // Records of a volume and a user that differed from the sum over the inodes.
   bool is_metadata_fully_replicated = false;
   std::vector<AffectedFile> affected_files;
   std::vector<std::string> errors;  // Parts that could not be checked.

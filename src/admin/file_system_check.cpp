@@ -92,6 +92,7 @@ class Checker {
                                                                                timeouts::kLongCallTimeout);
       if (!response.is_ok())
         co_return response.get_status().add_context(fmt::format("the counters of shard {}", shard));
+      report_.corrected_usage_count += response->corrected_usage_count();
       if (response->is_finished()) co_return Status();
     }
   }

@@ -60,6 +60,7 @@ void print_json_report(const CheckReport& report) {
                                        {"corrupt", report.corrupt_piece_count},
                                        {"unreachable", report.unreachable_piece_count}}},
                                      {"metadata", {{"fully_replicated", report.is_metadata_fully_replicated}}},
+                                     {"corrected_usage_records", report.corrected_usage_count},
                                      {"garbage_collection", report.is_garbage_collection_off() ? "off" : "on"},
                                      {"affected_files", files},
                                      {"errors", report.errors}});
@@ -91,6 +92,9 @@ void print_text_report(const CheckReport& report) {
   if (report.unavailable_pinned_stripe_count > 0) {
     fmt::print("{} stripes that only the latest backup refers to are unavailable: run `dcfs metadata backup`\n",
                report.unavailable_pinned_stripe_count);
+  }
+  if (report.corrected_usage_count > 0) {
+    fmt::print("Corrected the usage of {} pairs of a volume and a user\n", report.corrected_usage_count);
   }
   for (const std::string& error : report.errors) fmt::print("Not checked: {}\n", error);
   if (report.is_garbage_collection_off()) {

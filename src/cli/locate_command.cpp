@@ -1,6 +1,7 @@
 #include <sys/stat.h>
 
 #include "admin/bootstrap.h"
+#include "cli/client_tasks.h"
 #include "cli/command.h"
 #include "client/client_runtime.h"
 #include "codec/stripe_layout.h"
@@ -80,11 +81,7 @@ Status run_locate(const std::filesystem::path& config_path, const LocateArgument
   DCFS_RETURN_IF_ERROR(client->connect_file_system());
   const Result<Json> stripes = client->get_loop().run_task(
       [&] { return locate_stripes(client->get_cluster(), client->get_file_system(), arguments.path); });
-  if (stripes.get_code() == ErrorCode::kNotFound) {
-    return make_error(ErrorCode::kNotFound, "{}: {}. PATH starts at the root of the file system, without a mount point",
-                      arguments.path, stripes.get_status().get_message());
-  }
-  DCFS_RETURN_IF_ERROR(stripes.get_status().add_context(arguments.path));
+  DCFS_RETURN_IF_ERROR(add_path_context(stripes.get_status(), arguments.path));
   if (arguments.is_json) {
     print_json({{"stripes", *stripes}});
   } else {

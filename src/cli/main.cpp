@@ -14,6 +14,8 @@ void add_commands(CLI::App& app) {
   dcfs::add_upgrade_commands(app);
   dcfs::add_metadata_commands(app);
   dcfs::add_fsck_command(app);
+  dcfs::add_volume_commands(app);
+  dcfs::add_usage_command(app);
   dcfs::add_locate_command(app);
   dcfs::add_tool_commands(app);
   dcfs::add_manual_command(app);

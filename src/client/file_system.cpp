@@ -5,7 +5,9 @@
 #include "client/file/file_write.h"
 #include "client/file/lock_table.h"
 #include "client/file/open_file_table.h"
+#include "client/types/posix_types.h"
 #include "client/upgrade/client_state.h"
+#include "client/volume/volume_calls.h"
 #include "cluster/client_statistics.h"
 #include "common/inode_number.h"
 #include "common/timeouts.h"
@@ -456,17 +458,48 @@ Task<Status> FileSystem::release_locks(InodeId inode, uint64_t owner, bool is_fl
   return components_->locks.release_locks(inode, owner, is_flock);
 }
 
-Task<Result<proto::GetCapacity::Response>> FileSystem::get_capacity() {
-  ClusterClient& cluster = components_->cluster;
+namespace {
+
+// Repeats a call without a session until the client's I/O timeout.
+template <typename Method>
+Task<Result<typename Method::Response>> call_until_io_timeout(ClusterClient& cluster, const DriveMonitor& monitor,
+                                                              RaftGroupId raft_group,
+                                                              typename Method::Request request) {
   const TimePoint start_time = get_time();
   for (Duration timeout = client::kOperationTimeout;;) {
-    auto response = co_await cluster.call_leader<proto::GetCapacity>(kManagerRaftGroup, {}, timeout);
-    const DriveMonitor& monitor = *components_->stripe_reader.get_monitor();
+    auto response = co_await cluster.call_leader<Method>(raft_group, request, timeout);
     const TimePoint deadline =
         monitor.get_deadline(start_time, client::kOperationTimeout + monitor.get_timeout_extension());
     if (response.get_code() != ErrorCode::kTimeout || get_time() >= deadline) co_return response;
     timeout = std::min(deadline - get_time(), client::kOperationTimeout);
   }
+}
+
+}  // namespace
+
+Task<Result<proto::GetCapacity::Response>> FileSystem::get_capacity() {
+  return call_until_io_timeout<proto::GetCapacity>(components_->cluster, *components_->stripe_reader.get_monitor(),
+                                                   kManagerRaftGroup, {});
+}
+
+Task<Result<struct statvfs>> FileSystem::get_statistics(InodeId inode) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto capacity, co_await get_capacity());
+  struct statvfs statistics = make_statvfs(capacity);
+  if (inode == kRootInode) co_return statistics;
+  const auto attributes = co_await get_attributes(inode, RemoteWrites::kIgnored);
+  if (attributes.is_ok() ? attributes->volume_id() == 0 : attributes.get_code() == ErrorCode::kStaleInode) {
+    co_return statistics;
+  }
+  DCFS_CO_RETURN_IF_ERROR(attributes);
+  proto::ListVolumes::Request request;
+  request.mutable_header()->set_shard_id(kRootShard);
+  request.set_with_usage(true);
+  request.set_volume_id(attributes->volume_id());
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await call_until_io_timeout<proto::ListVolumes>(
+                                                    components_->cluster, *components_->stripe_reader.get_monitor(),
+                                                    get_raft_group_of_shard(kRootShard), request));
+  for (const auto& volume : response.volumes()) apply_volume_limits(volume, statistics);
+  co_return statistics;
 }
 
 Task<Result<std::vector<proto::Extent>>> FileSystem::list_extents(InodeId inode) {

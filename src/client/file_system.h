@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/statvfs.h>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -188,6 +189,8 @@ class FileSystem {
   bool has_lost_lock(InodeId inode) const;
 
   Task<Result<proto::GetCapacity::Response>> get_capacity();
+  // Returns the figures of statvfs() for `inode`. In a volume, they show its limits and its usage.
+  Task<Result<struct statvfs>> get_statistics(InodeId inode);
   // Returns all committed extents of a file, in ascending order.
   Task<Result<std::vector<proto::Extent>>> list_extents(InodeId inode);
   // Returns the statistics of the reads, writes and syncs since the previous call.

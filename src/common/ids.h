@@ -15,6 +15,7 @@ using ReplicaId = uint64_t;  // One incarnation of a Raft replica. Never 0 and n
 using SessionId = uint64_t;
 using InodeId = uint64_t;   // The shard id in the high 16 bits, a counter in the rest.
 using StripeId = uint64_t;  // The same structure as InodeId. Never reused.
+using VolumeId = uint64_t;  // The InodeId of the volume's root directory. 0 stands for the files outside volumes.
 
 inline constexpr RaftGroupId kManagerRaftGroup = 0;
 inline constexpr InodeId kRootInode = 1;

@@ -55,6 +55,9 @@ constexpr auto kDescriptions = std::to_array<ErrorDescription>({
     {ErrorCode::kPreconditionFailed, "precondition failed", ESTALE},
     {ErrorCode::kDeadlock, "deadlock", EDEADLK},
     {ErrorCode::kExecutableBusy, "text file busy", ETXTBSY},
+    {ErrorCode::kQuotaExceeded, "quota exceeded", EDQUOT},
+    {ErrorCode::kCrossVolume, "cross-volume link", EXDEV},
+    {ErrorCode::kReadOnly, "read-only", EROFS},
 });
 
 // A code from a newer peer is described as kInternal.
@@ -66,6 +69,8 @@ const ErrorDescription& get_description(ErrorCode code) {
 ErrorCode get_closest_code(int error_number) {
   switch (error_number) {
     case 0:
+    case EROFS:
+    case EXDEV:
       return ErrorCode::kIoError;
     case EDQUOT:
       return ErrorCode::kNoSpace;

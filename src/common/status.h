@@ -53,6 +53,9 @@ enum class ErrorCode : uint8_t {
   kPreconditionFailed,  // What authorized the request has changed, and it was not executed. Authorize it again.
   kDeadlock,
   kExecutableBusy,  // Another client runs the file as a program.
+  kQuotaExceeded,
+  kCrossVolume,
+  kReadOnly,
 };
 
 // Success, or an error code with a message that names the cause.

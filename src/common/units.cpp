@@ -22,8 +22,12 @@ constexpr uint64_t count_nanoseconds(Duration duration) { return duration.count(
 
 constexpr auto kBinaryUnits =
     std::to_array<Unit>({{"B", 1}, {"KiB", kKiB}, {"MiB", kMiB}, {"GiB", kGiB}, {"TiB", kTiB}, {"PiB", kPiB}});
-constexpr auto kDecimalUnits =
-    std::to_array<Unit>({{"", 1}, {"kB", 1'000}, {"MB", 1'000'000}, {"GB", 1'000'000'000}, {"TB", 1'000'000'000'000}});
+constexpr auto kDecimalUnits = std::to_array<Unit>({{"", 1},
+                                                    {"kB", 1'000},
+                                                    {"MB", 1'000'000},
+                                                    {"GB", 1'000'000'000},
+                                                    {"TB", 1'000'000'000'000},
+                                                    {"PB", 1'000'000'000'000'000}});
 constexpr auto kDurationUnits = std::to_array<Unit>({{"ns", 1},
                                                      {"us", count_nanoseconds(1us)},
                                                      {"ms", count_nanoseconds(1ms)},

@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "client/types/posix_types.h"
+#include "client/volume/usage.h"
 #include "common/inode_number.h"
 #include "library/c_api.h"
 #include "library/internal_api.h"
@@ -115,6 +116,22 @@ int dcfs_stat(dcfs_client* client, const char* path, struct stat* status) {
 
 int dcfs_lstat(dcfs_client* client, const char* path, struct stat* status) {
   return get_path_status(client, path, status, LastSymlink::kFollowBeforeSlash);
+}
+
+int dcfs_get_usage(dcfs_client* client, const char* path, uint64_t* byte_count, uint64_t* inode_count) {
+  return call_on_object(client, [&]() -> Status {
+    DCFS_RETURN_IF_ERROR(check_pointer(byte_count, "byte_count"));
+    DCFS_RETURN_IF_ERROR(check_pointer(inode_count, "inode_count"));
+    const auto measure = [&](PathOperations& paths) -> Task<Result<UsageByUser>> {
+      DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes root, co_await paths.get_attributes(path));
+      co_return co_await measure_usage(client->connection->get_cluster(), root.inode_id());
+    };
+    DCFS_ASSIGN_OR_RETURN(const UsageByUser usages, run_on_path(client, path, measure));
+    const proto::Usage total = sum_usage(usages);
+    *byte_count = total.file_bytes();
+    *inode_count = total.inode_count();
+    return {};
+  });
 }
 
 int dcfs_mkdir(dcfs_client* client, const char* path, mode_t mode) {

@@ -24,6 +24,7 @@ class Connection {
   Status check_usable() const;
 
   const Identity& get_identity() const { return identity_; }
+  ClusterClient& get_cluster() { return runtime_->get_cluster(); }
   FileSystem& get_file_system() { return runtime_->get_file_system(); }
   PathOperations get_path_operations() { return {get_file_system(), identity_}; }
 

@@ -143,6 +143,7 @@ metadata::Response<Method> run_call(Leadership& leadership, typename Method::Req
           co_await metadata::erase_incomplete_holder_lists(leadership, request.header().session_id()));
     }
   }
+  if (!result.is_ok()) result = metadata::convert_error_for_client(leadership, request.header(), result.get_status());
   // A failed store reads as empty, which must never reach a caller as an answer.
   if (Status status = leadership.replica.check_store(); !status.is_ok()) result = std::move(status);
   co_return result;
@@ -159,6 +160,9 @@ class MetadataService::Dispatcher {
                 GetExtents, ReadDirectory, CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease,
                 AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock,
                 GetShardStatistics>(Role::kClient);
+    add_methods<ListVolumes, GetShardUsage, SummarizeTrees>(Role::kClient);
+    add_methods<CreateVolume, UpdateVolume, DeleteVolume>(Role::kAdministrator);
+    add_methods<SetQuotaShares>(Role::kServer);
     add_methods<ListStripes, ListDanglingExtents, RecountShard, RepairNamespace, EndNamespaceRepair, PurgeUnlinkedInode,
                 ProtectBackup, ReleaseBackupPins>(Role::kAdministrator);
     add_methods<ResolveStripes, CountStripes, InspectInode, PrepareTransaction, FinishTransaction, GetTransactionState>(

@@ -85,6 +85,25 @@ void add_capacity_metrics(MetricSet& metrics, const proto::GetCapacity::Response
   metrics.add_gauge("inodes", "Files, directories and symbolic links.", capacity.inode_count());
 }
 
+void add_volume_metrics(MetricSet& metrics, const proto::ListVolumes::Volume& volume) {
+  const Labels labels = {{"volume", volume.record().name()}};
+  const proto::Usage& usage = volume.usage();
+  metrics.add_gauge("volume_bytes", "The file bytes of the volume.", usage.file_bytes(), labels);
+  metrics.add_gauge("volume_unlinked_bytes", "Of deleted files that are still open.", usage.unlinked_bytes(), labels);
+  metrics.add_gauge("volume_inodes", "The inodes of the volume.", usage.inode_count(), labels);
+  if (const uint64_t limit = volume.record().settings().byte_limit(); limit > 0) {
+    metrics.add_gauge("volume_limit_bytes", "The byte limit of the volume.", limit, labels);
+  }
+  if (const uint64_t limit = volume.record().settings().inode_limit(); limit > 0) {
+    metrics.add_gauge("volume_limit_inodes", "The inode limit of the volume.", limit, labels);
+  }
+  for (const proto::UserUsage& user : volume.users()) {
+    const Labels user_labels = {{"volume", volume.record().name()}, {"uid", std::to_string(user.user_id())}};
+    metrics.add_gauge("volume_user_bytes", "The file bytes of one owner.", user.usage().file_bytes(), user_labels);
+    metrics.add_gauge("volume_user_inodes", "The inodes of one owner.", user.usage().inode_count(), user_labels);
+  }
+}
+
 void add_server_metrics(MetricSet& metrics, const proto::GetClusterStatus::Server& server) {
   const proto::ServerRecord& record = server.record();
   const std::string id = std::to_string(record.id());
@@ -142,6 +161,7 @@ std::string format_metrics(const Poller& poller) {
     const Observation& observation = **result;
     add_cluster_metrics(metrics, observation.status);
     if (observation.capacity) add_capacity_metrics(metrics, *observation.capacity);
+    for (const auto& volume : observation.volumes.volumes()) add_volume_metrics(metrics, volume);
     for (const auto& server : observation.status.servers()) {
       if (server.record().mode() != proto::REMOVED) add_server_metrics(metrics, server);
     }

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "admin/manager_query.h"
+#include "client/volume/usage.h"
+#include "client/volume/volume_calls.h"
 #include "cluster/client_statistics.h"
 
 namespace dcfs::monitor {
@@ -74,6 +76,9 @@ Task<Result<std::shared_ptr<const Observation>>> Poller::observe_cluster() {
   DCFS_CO_ASSIGN_OR_RETURN(observation.events, co_await query_manager<proto::ListEvents>(cluster));
   const auto capacity = co_await cluster.call_leader<proto::GetCapacity>(kManagerRaftGroup, {}, kPollInterval);
   if (capacity.is_ok()) observation.capacity = *capacity;
+  const auto volumes = co_await list_volumes(cluster, kPollInterval);
+  if (volumes.is_ok()) observation.volumes = *volumes;
+  co_await add_user_usages(cluster, observation.volumes, kPollInterval);
   co_return std::make_shared<const Observation>(std::move(observation));
 }
 

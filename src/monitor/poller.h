@@ -9,6 +9,7 @@
 #include "admin/status_report.h"
 #include "client/client_runtime.h"
 #include "proto/monitoring.pb.h"
+#include "proto/volumes.pb.h"
 
 namespace dcfs::monitor {
 
@@ -19,6 +20,7 @@ struct Observation {
   std::optional<proto::GetCapacity::Response> capacity;  // Unset while the leader lacks the drives' reports.
   proto::ClientStatistics clients;
   proto::ListEvents::Response events;
+  proto::ListVolumes::Response volumes;  // Empty while the root's shard does not answer.
 };
 
 // The interval between two observations.

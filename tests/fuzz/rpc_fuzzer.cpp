@@ -8,6 +8,7 @@
 #include "proto/compaction.pb.h"
 #include "proto/metadata_state.pb.h"
 #include "proto/storage.pb.h"
+#include "proto/volumes.pb.h"
 #include "simulation/system/support/simulated_cluster.h"
 
 namespace dcfs {
@@ -42,7 +43,8 @@ class RequestSender {
                   AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock,
                   ResolveStripes, ListStripes, ListDanglingExtents, GetShardStatistics, InspectInode,
                   PrepareTransaction, FinishTransaction, GetTransactionState, WritePiece, ReadPiece, VerifyPieces,
-                  DeleteStripes, StartGroupTasks, InventorySlots, StoreRebuiltPiece, CopyExtents>();
+                  DeleteStripes, StartGroupTasks, InventorySlots, StoreRebuiltPiece, CopyExtents, CreateVolume,
+                  UpdateVolume, DeleteVolume, ListVolumes, GetShardUsage, SetQuotaShares, SummarizeTrees>();
     }
     cluster_.get_simulator().run_for(2s);
   }

@@ -49,6 +49,7 @@ class NamespaceAuditor {
  private:
   struct Directory {
     InodeId parent = 0;  // As its inode has it, or 0 if it has no inode.
+    VolumeId volume_id = 0;
     std::vector<Link> links;
     const Link* kept_link = nullptr;
     InodeId walk_start = 0;  // Of the first search for a cycle that reached it.
@@ -66,13 +67,16 @@ class NamespaceAuditor {
     const InodeId id = attributes.inode_id();
     if (S_ISDIR(attributes.mode())) {
       directories_[id].parent = attributes.parent_id();
+      directories_[id].volume_id = attributes.volume_id();
       return;
     }
     const auto targets = std::ranges::equal_range(file_targets_, id);
     std::fill_n(is_target_found_.begin() + (targets.begin() - file_targets_.begin()), targets.size(), true);
     if (targets.empty()) {
-      repairs_.push_back(
-          {{make_link_count_step(attributes, 1)}, make_entry(id, attributes.mode()), "a file had no name"});
+      repairs_.push_back({{make_link_count_step(attributes, 1)},
+                          make_entry(id, attributes.mode()),
+                          "a file had no name",
+                          attributes.volume_id()});
     } else if (targets.size() != attributes.link_count()) {
       repairs_.push_back({{make_link_count_step(attributes, targets.size())},
                           {},
@@ -125,7 +129,7 @@ class NamespaceAuditor {
     if (directory.parent == 0 || id == kRootInode) return;
     const proto::EntryRecord entry = make_entry(id, S_IFDIR);
     if (kept == nullptr) {
-      repairs_.push_back({{}, entry, "a directory had no name"});
+      repairs_.push_back({{}, entry, "a directory had no name", directory.volume_id});
     } else if (kept->directory != directory.parent) {
       repairs_.push_back(
           {{make_entry_step(kept->directory, kept->name, id, entry), make_parent_step(id, kept->directory)},

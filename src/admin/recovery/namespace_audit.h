@@ -10,9 +10,10 @@ namespace dcfs::recovery {
 // One atomic correction. Its steps fail if a client has changed what they expect.
 struct Repair {
   std::vector<proto::NamespaceStep> steps;
-  // If its inode id is not 0, the inode has no name, and gets this entry in /lost+found.
+  // If its inode id is not 0, the inode has no name, and gets this entry in the lost+found of its volume.
   proto::EntryRecord lost_entry;
   std::string description;
+  VolumeId volume_id = 0;  // Of the inode of `lost_entry`.
 };
 
 // Returns the shards that await a repair. `shards` has the export of each shard.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/recovery/namespace_audit.h"
+#include "cluster/volumes.h"
 #include "common/inode_number.h"
 #include "common/timeouts.h"
 
@@ -21,7 +22,7 @@ struct Findings {
 
 struct LostAndFound {
   InodeId id = 0;
-  std::string name;
+  std::string path;
 };
 
 template <typename Method>
@@ -56,20 +57,33 @@ Task<Status> create_lost_and_found(ClusterClient& cluster, const std::string& na
   proto::RepairNamespace::Request request;
   proto::EntryRecord entry;
   entry.set_file_type(S_IFDIR);
-  *request.add_steps() = make_entry_step(kRootInode, name, 0, entry);
+  *request.add_steps() = make_entry_step(root.inode_id(), name, 0, entry);
   proto::Attributes& attributes = *request.mutable_new_inode()->mutable_attributes();
   attributes.set_mode(S_IFDIR | S_IRWXU);
   attributes.set_user_id(root.user_id());
   attributes.set_group_id(root.group_id());
-  attributes.set_parent_id(kRootInode);
+  attributes.set_parent_id(root.inode_id());
+  attributes.set_volume_id(root.volume_id());
   const auto response = co_await call_shard<proto::RepairNamespace>(cluster, get_owner_shard(kRootInode), request);
   co_return response.get_code() == ErrorCode::kStaleVersion ? Status() : response.get_status();
 }
 
-// Appends underscores to the name while something other than a directory has it.
-Task<Result<LostAndFound>> find_lost_and_found(ClusterClient& cluster) {
+// Appends underscores to the name while something other than a directory has it. The inodes of a volume that the root's
+// shard has lost go to the root.
+Task<Result<LostAndFound>> find_lost_and_found(ClusterClient& cluster, VolumeId volume_id) {
   proto::Lookup::Request lookup;
   lookup.set_directory_id(kRootInode);
+  std::string parent_path = "/";
+  if (volume_id != 0) {
+    proto::ListVolumes::Request request;
+    request.set_volume_id(volume_id);
+    DCFS_CO_ASSIGN_OR_RETURN(const auto response,
+                             co_await call_shard<proto::ListVolumes>(cluster, kRootShard, request));
+    for (const auto& volume : response.volumes()) {
+      lookup.set_directory_id(volume_id);
+      parent_path = fmt::format("/{}/", volume.record().name());
+    }
+  }
   lookup.set_name("lost+found");
   while (true) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto found,
@@ -83,7 +97,7 @@ Task<Result<LostAndFound>> find_lost_and_found(ClusterClient& cluster) {
     request.set_inode_id(id);
     DCFS_CO_ASSIGN_OR_RETURN(const auto response,
                              co_await call_shard<proto::GetAttributes>(cluster, get_owner_shard(id), request));
-    if (S_ISDIR(response.inode().attributes().mode())) co_return LostAndFound{id, lookup.name()};
+    if (S_ISDIR(response.inode().attributes().mode())) co_return LostAndFound{id, parent_path + lookup.name()};
     lookup.mutable_name()->push_back('_');
   }
 }
@@ -100,7 +114,7 @@ Task<Status> link_to_lost_and_found(ClusterClient& cluster, const LostAndFound& 
   }
   repair.steps.insert(repair.steps.begin(), make_entry_step(directory.id, lookup.name(), 0, repair.lost_entry));
   if (S_ISDIR(repair.lost_entry.file_type())) repair.steps.push_back(make_parent_step(inode, directory.id));
-  repair.description = fmt::format("created \"/{}/{}\": {}", directory.name, lookup.name(), repair.description);
+  repair.description = fmt::format("created \"{}/{}\": {}", directory.path, lookup.name(), repair.description);
   co_return Status();
 }
 
@@ -140,9 +154,12 @@ Task<Status> apply_round(ClusterClient& cluster, std::vector<Repair> repairs, co
       std::ranges::partition(repairs, [](const Repair& repair) { return repair.lost_entry.inode_id() == 0; });
   Status failure;
   co_await apply_repairs(cluster, LostAndFound(), {repairs.begin(), lost_inodes.begin()}, report, failure);
-  if (lost_inodes.empty()) co_return failure;
-  DCFS_CO_ASSIGN_OR_RETURN(const LostAndFound directory, co_await find_lost_and_found(cluster));
-  co_await apply_repairs(cluster, directory, lost_inodes, report, failure);
+  std::map<VolumeId, std::vector<Repair>> repairs_by_volume;
+  for (Repair& repair : lost_inodes) repairs_by_volume[repair.volume_id].push_back(std::move(repair));
+  for (auto& [volume_id, volume_repairs] : repairs_by_volume) {
+    DCFS_CO_ASSIGN_OR_RETURN(const LostAndFound directory, co_await find_lost_and_found(cluster, volume_id));
+    co_await apply_repairs(cluster, directory, volume_repairs, report, failure);
+  }
   co_return failure;
 }
 

@@ -47,7 +47,8 @@ Task<Status> wait_until_writable(OpenFile& file, Range range, LeasePurpose purpo
       DCFS_CO_RETURN_IF_ERROR(co_await file.check_recovery());
     } else if (file.range_locks.contains(is_conflicting)) {
       co_await file.range_locks.wait_for_existing(is_conflicting);
-    } else if (!file.leases.covers(range)) {
+    } else if (!file.leases.covers(range) ||
+               (purpose == LeasePurpose::kWriting && file.leases.needs_quota_check(range))) {
       DCFS_CO_RETURN_IF_ERROR(co_await acquire_lease(file, range, purpose, start_time));
     } else if (purpose == LeasePurpose::kWriting && file.leases.needs_execution_check()) {
       DCFS_CO_RETURN_IF_ERROR(co_await file.leases.check_not_executed(kOperationTimeout));
@@ -60,9 +61,9 @@ Task<Status> wait_until_writable(OpenFile& file, Range range, LeasePurpose purpo
 
 // The lease covers everything that the read depends on, so that fetching the extents waits for no other client.
 // That depends on the size, which another client can reduce before each grant.
-Task<Result<Range>> lease_for_read(OpenFile& file, Range range) {
+Task<Result<Range>> lease_for_read(OpenFile& file, Range range, LeasePurpose purpose) {
   for (Range leased = range.expand_to_blocks();;) {
-    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(file, leased, LeasePurpose::kReading));
+    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(file, leased, purpose));
     const uint64_t size = file.pipeline.get_committed_size();
     const Range extended{std::min(leased.begin, align_down(size, kBlockSize)), kWholeFile.end};
     if (leased.end <= size || (leased.begin == extended.begin && leased.end == extended.end)) co_return leased;

@@ -10,7 +10,7 @@ void adopt_lease(OpenFile& file, const proto::LeaseOrder& order, const proto::At
 // Returns at a moment at which `range` has a valid write lease and no range lock. The caller has the file's mutex.
 Task<Status> wait_until_writable(OpenFile& file, Range range, LeasePurpose purpose = LeasePurpose::kWriting);
 // Like wait_until_writable(), for all that a read of `range` depends on. Returns the leased range.
-Task<Result<Range>> lease_for_read(OpenFile& file, Range range);
+Task<Result<Range>> lease_for_read(OpenFile& file, Range range, LeasePurpose purpose = LeasePurpose::kReading);
 
 Task<> release_recalled_leases(OpenFile& file, proto::Recall recall);
 // After a close: starts to commit and to release the write leases, unless another handle needs them.

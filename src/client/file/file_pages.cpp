@@ -22,7 +22,10 @@ Task<Result<LeaseKind>> lease_and_lock_pages(OpenFile& file, RangeLock& range_lo
       co_return LeaseKind::kRead;
     }
   }
-  DCFS_CO_ASSIGN_OR_RETURN(const Range leased, co_await lease_for_read(file, range));
+  const bool may_store = file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages);
+  DCFS_CO_ASSIGN_OR_RETURN(
+      const Range leased,
+      co_await lease_for_read(file, range, may_store ? LeasePurpose::kMapping : LeasePurpose::kReading));
   file.range_locks.add(range_lock, {.range = leased});
   co_return LeaseKind::kWrite;
 }

@@ -342,9 +342,10 @@ Task<Result<MetadataClient::ChangedInode>> MetadataClient::set_attributes(const 
   co_return ChangedInode{std::move(attributes), response.is_size_watched()};
 }
 
-Task<Result<proto::AcquireWriteLease::Response>> MetadataClient::acquire_write_lease(InodeId inode, Range range,
-                                                                                     bool checks_execution) {
+Task<Result<proto::AcquireWriteLease::Response>> MetadataClient::acquire_write_lease(
+    InodeId inode, Range range, proto::AcquireWriteLease::Purpose purpose, bool checks_execution) {
   proto::AcquireWriteLease::Request request;
+  request.set_purpose(purpose);
   request.set_checks_execution(checks_execution);
   request.set_inode_id(inode);
   *request.mutable_range() = range.to_proto();

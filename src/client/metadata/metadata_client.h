@@ -59,6 +59,7 @@ class MetadataClient {
   Task<Result<ChangedInode>> set_attributes(const proto::SetAttributes::Request& request, MutationGuard guard);
 
   Task<Result<proto::AcquireWriteLease::Response>> acquire_write_lease(InodeId inode, Range range,
+                                                                       proto::AcquireWriteLease::Purpose purpose,
                                                                        bool checks_execution);
   // Releases the write leases up to `order`, which must have no uncommitted writes, soon and together with those of
   // other files. Returns false, and does nothing, if that could release the read lease too.

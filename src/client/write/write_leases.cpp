@@ -25,15 +25,17 @@ Task<Result<proto::AcquireWriteLease::Response>> WriteLeases::acquire(Range rang
   });
   const uint64_t incarnation = session_.get_incarnation();
   const uint64_t fencing_count = session_.get_fencing_count();
-  auto grant = co_await metadata_.acquire_write_lease(inode_, range, /*checks_execution=*/true);
-  if (grant.get_code() == ErrorCode::kExecutableBusy && purpose == LeasePurpose::kReading) {
-    grant = co_await metadata_.acquire_write_lease(inode_, range, /*checks_execution=*/false);
+  const auto wire_purpose = static_cast<proto::AcquireWriteLease::Purpose>(purpose);
+  auto grant = co_await metadata_.acquire_write_lease(inode_, range, wire_purpose, /*checks_execution=*/true);
+  if (grant.get_code() == ErrorCode::kExecutableBusy && purpose != LeasePurpose::kWriting) {
+    grant = co_await metadata_.acquire_write_lease(inode_, range, wire_purpose, /*checks_execution=*/false);
     ++read_only_grant_count_;
   }
   if (incarnation != session_.get_incarnation()) co_return proto::AcquireWriteLease::Response();
   DCFS_CO_RETURN_IF_ERROR(grant);
   if (fencing_count != session_.get_fencing_count()) co_return grant;
   add_grant(Range::from_proto(grant->granted()), grant->write_lease());
+  if (grant->is_quota_exempt()) quota_exempt_ranges_.add(Range::from_proto(grant->granted()));
   for (const proto::Recall& release : acquisition->releases) {
     if (!is_ordered_before(release.order(), grant->write_lease()))
       ranges_.remove(Range::from_proto(release.write_range()));
@@ -50,6 +52,7 @@ Task<Status> WriteLeases::check_not_executed(Duration timeout) {
 
 void WriteLeases::add_grant(Range range, const proto::LeaseOrder& order) {
   ranges_.add(range);
+  quota_exempt_ranges_.remove(range);
   if (!latest_grant_ || is_ordered_before(*latest_grant_, order)) latest_grant_ = order;
 }
 

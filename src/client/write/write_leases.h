@@ -8,8 +8,12 @@
 
 namespace dcfs::client {
 
-// Some reads need a write lease too.
-enum class LeasePurpose : uint8_t { kWriting, kReading };
+// Some reads need a write lease too, and so do pages that a mapping may store to.
+enum class LeasePurpose : uint8_t {
+  kWriting = proto::AcquireWriteLease::WRITING,
+  kMapping = proto::AcquireWriteLease::MAPPING,
+  kReading = proto::AcquireWriteLease::READING,
+};
 
 // The byte ranges of one file in which this client may buffer new writes. The shard may count more as ours, never less.
 class WriteLeases {
@@ -18,6 +22,8 @@ class WriteLeases {
       : metadata_(metadata), session_(session), inode_(inode) {}
 
   bool covers(Range range) const { return ranges_.covers(range); }
+  // True if a part of `range` was granted for reading in a full volume, so that a write must ask for it again.
+  bool needs_quota_check(Range range) const { return quota_exempt_ranges_.overlaps(range); }
   bool is_acquiring() const { return !acquisitions_.empty(); }
   // True if a part of `range` is being acquired, or was recalled and is not yet released.
   bool is_changing(Range range) const;
@@ -62,6 +68,7 @@ class WriteLeases {
 
   RangeSet ranges_;
   RangeSet used_ranges_;
+  RangeSet quota_exempt_ranges_;
   TimePoint last_use_time_ = TimePoint::min();
   std::optional<proto::LeaseOrder> latest_grant_;
   std::list<Acquisition> acquisitions_;

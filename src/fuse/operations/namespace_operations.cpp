@@ -274,9 +274,8 @@ Task<Status> NamespaceOperations::read_symlink(Request& request, NodeId node) {
   co_return {};
 }
 
-Task<Status> NamespaceOperations::get_statistics(Request& request, NodeId) {
-  DCFS_CO_ASSIGN_OR_RETURN(const auto capacity, co_await file_system_.get_capacity());
-  const struct statvfs statistics = make_statvfs(capacity);
+Task<Status> NamespaceOperations::get_statistics(Request& request, NodeId node) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto statistics, co_await file_system_.get_statistics(nodes_.get_inode(node)));
   fuse_reply_statfs(request.release(), &statistics);
   co_return {};
 }

@@ -19,6 +19,14 @@ Status check_may_acquire_write_lease(const Leadership& leadership, SessionId ses
   return status.is_ok() ? status : Status(ErrorCode::kIoError, status.get_message());
 }
 
+Status convert_error_for_client(const Leadership& leadership, const proto::RequestHeader& header, Status error) {
+  const std::shared_ptr<Session> session = leadership.sessions.find(header.session_id());
+  if (!session || session->max_feature_level.has_feature(features::kVolumes)) return error;
+  if (error.get_code() == ErrorCode::kQuotaExceeded) return {ErrorCode::kNoSpace, error.get_message()};
+  if (error.get_code() == ErrorCode::kCrossVolume) return {ErrorCode::kUnsupported, error.get_message()};
+  return error;
+}
+
 Task<Status> close_session_if_outdated(Leadership& leadership, SessionId session_id, Session& session) {
   if (check_client_level(leadership, session.max_feature_level).is_ok()) co_return Status();
   while (session.write_leased_file_count == 0 && !session.is_expired()) co_await sleep_until(session.expiry);

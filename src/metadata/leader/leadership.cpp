@@ -57,7 +57,7 @@ Leadership::Leadership(Replica& replica, ClusterClient& cluster, const LateSessi
     if (record.has_exposed_inodes()) exposed_inodes[get_key_id(key, 0)] = record.exposed_inodes();
   });
   for (const Table table : {Table::kShard, Table::kWriteLeases, Table::kRevocations, Table::kOrphans, Table::kDiscards,
-                            Table::kStripeRanges}) {
+                            Table::kStripeRanges, Table::kUsage, Table::kVolumes}) {
     scan_prefix(get_state(), make_key(table),
                 [&](std::string_view key, std::string_view value) { mirror_write(key, value); });
   }
@@ -149,6 +149,13 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
         stripe_history.record_removal(parse_record<proto::Stripe>(*value).id());
         deletion_queued.notify_all();
       }
+      break;
+    case Table::kUsage:
+      volumes.set_usage(parse_usage_key(key), parse_record<proto::Usage>(value.value_or("")));
+      break;
+    case Table::kVolumes:
+      volumes.records.erase(id);
+      if (value) volumes.records.emplace(id, parse_record<proto::VolumeRecord>(*value));
       break;
     case Table::kLocks:
       signals.notify(id);

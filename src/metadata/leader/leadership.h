@@ -15,6 +15,7 @@
 #include "metadata/leader/tables/size_watch_table.h"
 #include "metadata/leader/tables/stripe_history.h"
 #include "metadata/leader/tables/write_lease_table.h"
+#include "metadata/leader/volumes/quota_coordinator.h"
 #include "metadata/state/schema.h"
 #include "raft/host/replica.h"
 #include "runtime/async/task_scope.h"
@@ -104,7 +105,7 @@ struct Leadership {
   Condition deletion_queued;
   bool is_compaction_expedited = false;  // Applies to the next scan of the compaction queue.
 
-  std::map<uint64_t, Future<Status>> recounts;  // By id, until the caller has the result.
+  std::map<uint64_t, Future<Result<uint32_t>>> recounts;  // By id, until the caller has the result.
 
   uint64_t proposal_count = 0;
   std::set<uint64_t> pending_proposal_numbers;
@@ -117,6 +118,8 @@ struct Leadership {
 
   std::set<Order> running_transactions;                    // Those that this shard coordinates.
   std::map<uint64_t, std::vector<Claim>> prepared_claims;  // By prepare index.
+  VolumeTable volumes;
+  QuotaCoordinator quota_coordinator{cluster, volumes};  // Only the root's shard uses it.
   InodePlacer inode_placer{shard_id, cluster.get_map(), write_leases};
 
   TaskScope scope;

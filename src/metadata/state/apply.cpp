@@ -10,6 +10,7 @@
 #include "metadata/state/recount.h"
 #include "metadata/state/sessions.h"
 #include "metadata/state/stripes.h"
+#include "metadata/state/volumes.h"
 #include "metadata/state/write_leases.h"
 
 namespace dcfs::metadata {
@@ -52,6 +53,11 @@ Status apply_operation(Update& update, const Command& command) {
       return protect_stripes(update, command.protect_backup_log_index());
     case Command::kCorrectCounters:
       return correct_counters(update, command.correct_counters());
+    case Command::kUpdateVolume:
+      return update_volume(update, command.update_volume());
+    case Command::kCreateTrashDirectory:
+      create_trash_directory(update);
+      break;
     case Command::kReleasePins:
       release_pins(update, command.release_pins());
       break;

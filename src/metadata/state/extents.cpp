@@ -164,7 +164,7 @@ void erase_discarded_extents(Update& update, proto::InodeRecord& inode, Range ne
 
 void put_or_erase_inode(Update& update, proto::InodeRecord& inode) {
   if (inode.is_purged() && inode.discarded_ranges().empty()) {
-    update.erase(make_key(Table::kInodes, inode.attributes().inode_id()));
+    update.erase_inode(inode);
   } else {
     update.put_inode(inode);
   }

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "cluster/ownership.h"
+#include "cluster/volumes.h"
 #include "metadata/state/write_leases.h"
 
 namespace dcfs::metadata {
@@ -57,16 +58,20 @@ Status check_step(const KeyValueReader& state, const NamespaceStep& step) {
   return make_error(ErrorCode::kStaleVersion, "directory {} was moved", step.inode_id());
 }
 
-void assign_inode_id(Update& update, proto::InodeRecord& inode) {
-  proto::ShardRecord& shard = update.get_shard_record();
-  shard.set_last_inode_counter(shard.last_inode_counter() + 1);
-  proto::Attributes& attributes = *inode.mutable_attributes();
-  attributes.set_inode_id(make_sharded_id(update.get_shard_id(), shard.last_inode_counter()));
+void initialize_attributes(const Update& update, InodeId inode_id, proto::Attributes& attributes) {
+  attributes.set_inode_id(inode_id);
   attributes.set_version(1);
   attributes.set_link_count(S_ISDIR(attributes.mode()) ? 2 : 1);
   attributes.set_access_time_ns(update.get_time_ns());
   attributes.set_modification_time_ns(update.get_time_ns());
   attributes.set_change_time_ns(update.get_time_ns());
+}
+
+void assign_inode_id(Update& update, proto::InodeRecord& inode) {
+  proto::ShardRecord& shard = update.get_shard_record();
+  shard.set_last_inode_counter(shard.last_inode_counter() + 1);
+  initialize_attributes(update, make_sharded_id(update.get_shard_id(), shard.last_inode_counter()),
+                        *inode.mutable_attributes());
 }
 
 void add_inode(Update& update, proto::InodeRecord inode) {
@@ -81,6 +86,11 @@ Result<proto::NamespaceChange> admit_change(Update& update, proto::NamespaceChan
   }
   if (change.has_new_inode()) {
     assign_inode_id(update, *change.mutable_new_inode());
+    if (change.has_new_volume()) {
+      const VolumeId volume_id = change.new_inode().attributes().inode_id();
+      change.mutable_new_volume()->set_id(volume_id);
+      change.mutable_new_inode()->mutable_attributes()->set_volume_id(volume_id);
+    }
     *update.get_outcome().mutable_inode() = change.new_inode().attributes();
   }
   return change;
@@ -112,6 +122,7 @@ void change_links(Update& update, proto::Attributes& attributes, const Namespace
   const bool removes_directory = S_ISDIR(attributes.mode()) && step.link_delta() < 0;
   attributes.set_link_count(removes_directory ? 0 : attributes.link_count() + step.link_delta());
   if (attributes.link_count() > 0) return;
+  if (is_volume_root(attributes)) update.erase(make_key(Table::kVolumes, attributes.volume_id()));
   proto::OrphanRecord orphan;
   orphan.set_log_index(update.get_log_index());
   update.put(make_key(Table::kOrphans, attributes.inode_id()), orphan);
@@ -120,6 +131,7 @@ void change_links(Update& update, proto::Attributes& attributes, const Namespace
 
 void execute_change(Update& update, const proto::NamespaceChange& change) {
   if (change.has_new_inode()) add_inode(update, change.new_inode());
+  if (change.has_new_volume()) update.put(make_key(Table::kVolumes, change.new_volume().id()), change.new_volume());
   std::map<InodeId, proto::InodeRecord> changed_inodes;
   for (const NamespaceStep& step : change.steps()) {
     if (step.has_expected_parent_id()) continue;
@@ -155,6 +167,15 @@ void create_root(Update& update) {
   root.mutable_attributes()->set_parent_id(kRootInode);
   assign_inode_id(update, root);
   add_inode(update, std::move(root));
+}
+
+void create_trash_directory(Update& update) {
+  if (read_inode(update.get_state(), kTrashInode).is_ok()) return;
+  proto::InodeRecord directory;
+  directory.mutable_attributes()->set_mode(S_IFDIR);
+  directory.mutable_attributes()->set_parent_id(kRootInode);
+  initialize_attributes(update, kTrashInode, *directory.mutable_attributes());
+  update.put_inode(directory);
 }
 
 Status change_namespace(Update& update, const proto::ShardCommand::ChangeNamespace& command) {

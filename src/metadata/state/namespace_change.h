@@ -10,6 +10,8 @@ namespace dcfs::metadata {
 Status check_live_directory(const proto::Attributes& attributes);
 
 void create_root(Update& update);
+// Does nothing if it exists. It does not count as an inode of the shard.
+void create_trash_directory(Update& update);
 Status change_namespace(Update& update, const proto::ShardCommand::ChangeNamespace& command);
 
 // Validates and stores a change. The leader proposes nothing that could invalidate it until finish_transaction().

@@ -2,12 +2,13 @@
 
 #include <array>
 
+#include "cluster/volumes.h"
 #include "metadata/state/stripes.h"
 
 namespace dcfs::metadata {
 namespace {
 
-constexpr std::array kCountedTables{Table::kInodes, Table::kStripes, Table::kExtents};
+constexpr std::array kCountedTables{Table::kInodes, Table::kStripes, Table::kExtents, Table::kUsage};
 constexpr size_t kMaxRecordsPerPage = 256;
 constexpr int kMaxLeakedStripesPerCommand = 1024;
 
@@ -36,13 +37,18 @@ bool ShardRecount::count_next_page() {
       next_key_ = key;
       return false;
     }
-    count_record(table, value);
+    count_record(key, value);
     return true;
   });
   return !next_key_.empty() || ++table_index_ < kCountedTables.size();
 }
 
-void ShardRecount::count_record(Table table, std::string_view value) {
+void ShardRecount::count_record(std::string_view key, std::string_view value) {
+  const Table table = get_key_table(key);
+  if (table == Table::kUsage) {
+    add_usage(usage_differences_[parse_usage_key(key)], parse_record<proto::Usage>(value), -1);
+    return;
+  }
   if (table == Table::kStripes) {
     count_stripe(parse_record<proto::StripeRecord>(value));
     return;
@@ -53,6 +59,9 @@ void ShardRecount::count_record(Table table, std::string_view value) {
   } else {
     const auto inode = parse_record<proto::InodeRecord>(value);
     for (const proto::PendingExtent& pending : inode.pending_extents()) byte_count += pending.extent().length();
+    if (inode.attributes().volume_id() != 0) {
+      add_usage(usage_differences_[get_usage_key(inode.attributes())], get_inode_usage(inode));
+    }
   }
   correction_.set_file_byte_difference(correction_.file_byte_difference() + byte_count);
 }
@@ -75,8 +84,12 @@ std::optional<proto::ShardCommand::CorrectCounters> ShardRecount::make_correctio
     entry.mutable_layout()->set_parity_count(shape.second);
     entry.set_stripe_count_difference(difference);
   }
+  for (const auto& [key, difference] : usage_differences_) {
+    if (difference.ByteSizeLong() > 0) *correction.add_usage_differences() = make_user_usage(key, difference);
+  }
   const bool is_needed = correction.file_byte_difference() != 0 || correction.stripe_count_difference() != 0 ||
-                         !correction.shapes().empty() || !correction.leaked_stripe_ids().empty();
+                         !correction.shapes().empty() || !correction.leaked_stripe_ids().empty() ||
+                         !correction.usage_differences().empty();
   return is_needed ? std::optional(correction) : std::nullopt;
 }
 
@@ -91,6 +104,9 @@ Status correct_counters(Update& update, const proto::ShardCommand::CorrectCounte
   shard.set_file_bytes(shard.file_bytes() + correction.file_byte_difference());
   shard.set_stripe_count(shard.stripe_count() + correction.stripe_count_difference());
   for (const auto& shape : correction.shapes()) correct_shape(update, shape.layout(), shape.stripe_count_difference());
+  for (const proto::UserUsage& difference : correction.usage_differences()) {
+    update.change_usage(difference.volume_id(), difference.user_id(), difference.usage());
+  }
   for (const StripeId stripe_id : correction.leaked_stripe_ids()) {
     const auto record = read_record<proto::StripeRecord>(update.get_state(), make_key(Table::kStripes, stripe_id));
     if (record && is_leaked(update.get_state(), *record)) release_stripe_bytes(update, stripe_id, record->live_bytes());

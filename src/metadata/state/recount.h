@@ -3,6 +3,7 @@
 #include <map>
 
 #include "metadata/state/update.h"
+#include "metadata/state/volumes.h"
 
 // A file whose extents and stripes disagree leaves the shard's counters wrong, and can leave a stripe without an inode.
 namespace dcfs::metadata {
@@ -21,15 +22,16 @@ class ShardRecount {
  private:
   using Shape = std::pair<uint32_t, uint32_t>;  // The group width and the parity count.
 
-  void count_record(Table table, std::string_view value);
+  void count_record(std::string_view key, std::string_view value);
   void count_stripe(const proto::StripeRecord& record);
 
   const KeyValueReader& snapshot_;
   size_t table_index_ = 0;
   std::string next_key_;
-  // Both have the counted values minus the stored ones.
+  // All have the counted values minus the stored ones.
   proto::ShardCommand::CorrectCounters correction_;
   std::map<Shape, int64_t> shape_differences_;
+  std::map<UsageKey, proto::Usage> usage_differences_;
 };
 
 // Returns kStaleVersion if another correction was applied after the snapshot of `correction`.

@@ -39,6 +39,8 @@ enum class Table : char {
   kSessionLocks = 'K',        // (session, inode) -> nothing. An index of kLocks.
   kPrepared = 'P',            // (coordinator, term, sequence) -> PreparedRecord
   kDecisions = 'Y',           // (coordinator, term, sequence) -> DecisionRecord
+  kUsage = 'U',               // (volume, user) -> Usage
+  kVolumes = 'v',             // (volume) -> VolumeRecord
 };
 
 void append_id(std::string& key, uint64_t id);

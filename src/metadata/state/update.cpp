@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <vector>
+#include "cluster/volumes.h"
+#include "metadata/state/volumes.h"
 
 namespace dcfs::metadata {
 
@@ -43,7 +45,40 @@ void Update::erase_prefix(const std::string& prefix) { erase_range(prefix, make_
 void Update::put_inode(proto::InodeRecord& inode) {
   proto::Attributes& attributes = *inode.mutable_attributes();
   attributes.set_allocated_bytes(std::min(inode.extent_bytes(), attributes.size()));
-  put(make_key(Table::kInodes, attributes.inode_id()), inode);
+  const std::string key = make_key(Table::kInodes, attributes.inode_id());
+  if (attributes.volume_id() != 0) {
+    subtract_stored_usage(key);
+    change_usage(attributes.volume_id(), attributes.user_id(), get_inode_usage(inode));
+  }
+  put(key, inode);
+}
+
+void Update::erase_inode(const proto::InodeRecord& inode) {
+  const std::string key = make_key(Table::kInodes, inode.attributes().inode_id());
+  if (inode.attributes().volume_id() != 0) subtract_stored_usage(key);
+  erase(key);
+}
+
+void Update::change_usage(VolumeId volume_id, uint32_t user_id, const proto::Usage& usage, int factor) {
+  add_usage(usage_changes_[make_key(Table::kUsage, volume_id, user_id)], usage, factor);
+}
+
+void Update::subtract_stored_usage(std::string_view inode_key) {
+  if (const auto inode = read_record<proto::InodeRecord>(transaction_, inode_key)) {
+    change_usage(inode->attributes().volume_id(), inode->attributes().user_id(), get_inode_usage(*inode), -1);
+  }
+}
+
+void Update::store_usage_changes() {
+  for (auto& [key, usage] : usage_changes_) {
+    if (usage.ByteSizeLong() == 0) continue;
+    add_usage(usage, parse_record<proto::Usage>(transaction_.get(key).value_or("")));
+    if (usage.ByteSizeLong() == 0) {
+      erase(key);
+    } else {
+      put(key, usage);
+    }
+  }
 }
 
 void Update::publish_inode(proto::InodeRecord& inode, int64_t change_time_ns) {
@@ -55,6 +90,7 @@ void Update::publish_inode(proto::InodeRecord& inode, int64_t change_time_ns) {
 }
 
 void Update::finish() {
+  store_usage_changes();
   const std::string value = shard_record_.SerializeAsString();
   if (value != stored_shard_record_) put(make_key(Table::kShard), value);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -39,15 +40,23 @@ class Update {
   void erase_range(std::string_view begin, std::string_view end);
   void erase_prefix(const std::string& prefix);
 
-  // Stores `inode` without a change that clients can see.
+  // Stores `inode` without a change that clients can see. Every write of an inode uses one of these two functions,
+  // which keep the usage of its volume equal to the sum over the stored inodes.
   void put_inode(proto::InodeRecord& inode);
+  void erase_inode(const proto::InodeRecord& inode);
   // Raises the version and the change time of `inode`, stores it and adds it to the outcome. Once per command.
   void publish_inode(proto::InodeRecord& inode) { publish_inode(inode, get_time_ns()); }
   void publish_inode(proto::InodeRecord& inode, int64_t change_time_ns);
 
+  // finish() adds `factor` times `usage` to the record of the volume and the user.
+  void change_usage(VolumeId volume_id, uint32_t user_id, const proto::Usage& usage, int factor = 1);
+
   void finish();
 
  private:
+  void subtract_stored_usage(std::string_view inode_key);
+  void store_usage_changes();
+
   ShardId shard_id_;
   uint64_t log_index_;
   const proto::ShardCommand& command_;
@@ -56,6 +65,7 @@ class Update {
   std::string stored_shard_record_;
   proto::ShardRecord shard_record_;
   proto::Outcome outcome_;
+  std::map<std::string, proto::Usage> usage_changes_;  // By key.
 };
 
 }  // namespace dcfs::metadata

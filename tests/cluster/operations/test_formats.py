@@ -1,14 +1,29 @@
 """The stored image of each format version opens, and a newer version is refused."""
 
 import hashlib
+import json
 import os
 import struct
 from pathlib import Path
 
 from cluster_image import describe_tree, extract_image
-from harness import KIB, MIB, compute_crc32c, make_data, run_dcfs
+from harness import KIB, MIB, compute_crc32c, make_data, run_command, run_dcfs
 
 IMAGES = sorted(Path(__file__).with_name("images").glob("format-*.tar.xz"))
+
+
+def use_volumes(cluster, mount):
+    """Finalizes the upgrade, and copies the existing tree into a new volume."""
+    result = cluster.run_client_command("volume create", "team", check=False)
+    assert "dcfs upgrade finalize" in result.stderr
+    cluster.run_client_command("upgrade finalize")
+    paths = list(mount.iterdir())
+    inode_count = int(run_command("du", "--inodes", "-s", mount).stdout.split()[0])
+    assert json.loads(cluster.run_client_command("usage", "--json", "/").stdout)["inodes"] == inode_count
+    cluster.run_client_command("volume create", "team", "--byte-limit", "1GiB")
+    run_command("cp", "-a", "--attributes-only", *paths, mount / "team")
+    assert json.loads(cluster.run_client_command("usage", "--json", "/team").stdout)["inodes"] == inode_count
+    assert json.loads(cluster.run_client_command("fsck", "--json").stdout)["corrected_usage_records"] == 0
 
 
 # One test for all images, because they use the same ports.
@@ -35,6 +50,11 @@ def test_every_image_opens_whole(prepare_cluster):
         assert description.pop("new")["sha256"] == hashlib.sha256(data).hexdigest()
         assert description == expected
         cluster.shut_down()
+
+    cluster = prepare_cluster()
+    extract_image(IMAGES[1], cluster.directory)
+    cluster.run_cluster_command("up")
+    use_volumes(cluster, cluster.mount())
 
 
 def test_a_drive_of_a_newer_version_is_refused_and_left_unchanged(cluster):

@@ -62,6 +62,19 @@ def run_monitor(cluster):
     assert process.returncode == 0
 
 
+def test_metrics_show_the_usage_of_volumes_and_their_users(cluster):
+    cluster.run_client_command("volume create", "team", "--byte-limit", "8MiB")
+    (cluster.mount() / "team/file").write_bytes(bytes(MIB))
+    expected = {
+        'dcfs_volume_bytes{volume="team"}': MIB,
+        'dcfs_volume_inodes{volume="team"}': 2,
+        'dcfs_volume_limit_bytes{volume="team"}': 8 * MIB,
+        'dcfs_volume_user_bytes{uid="0",volume="team"}': MIB,
+    }
+    with run_monitor(cluster) as url:
+        wait_until(lambda: fetch_metrics(url).items() >= expected.items())
+
+
 @pytest.fixture
 def slow_cluster(prepare_cluster):
     """A cluster whose rebuild of one server takes several seconds."""

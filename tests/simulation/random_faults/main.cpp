@@ -99,6 +99,8 @@ int main(int argc, char** argv) {
   app.add_flag("--placement-racks", options.run.has_placement_racks,
                "Limit the pieces per rack, and impair whole racks, or three servers with three parity pieces")
       ->excludes("--finalize-upgrade", "--servers");
+  app.add_flag("--volumes", options.run.has_volumes, "Run the load in a volume, and fill a small volume repeatedly")
+      ->excludes("--finalize-upgrade");
   app.add_option("--faults", options.run.required_faults, "Fault types that every seed uses often, besides its own")
       ->delimiter(',')
       ->check(CLI::IsMember(dcfs::faults::FaultInjector::list_fault_names()));

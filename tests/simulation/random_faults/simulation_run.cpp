@@ -9,6 +9,7 @@
 #include "placement/rack_set.h"
 #include "server/server_config.h"
 #include "simulation/random_faults/fault_injector.h"
+#include "simulation/random_faults/volume_workload.h"
 
 namespace dcfs::faults {
 namespace {
@@ -144,6 +145,9 @@ Status wait_for_rack_limit(SimulatedCluster& cluster, const ClusterMap& map) {
 Status verify_pieces(SimulatedCluster& cluster, SimulatedClient& administrator) {
   const CheckReport report =
       cluster.run(administrator, [&] { return check_file_system(*administrator.cluster, *administrator.file_system); });
+  if (report.corrected_usage_count > 0) {
+    return make_error(ErrorCode::kInternal, "{} usage records were wrong", report.corrected_usage_count);
+  }
   if (report.is_clean()) return {};
   return make_error(ErrorCode::kCorruption,
                     "P4: the check of a healthy cluster found {} missing, {} corrupt and {} unreachable pieces, {} "
@@ -193,9 +197,11 @@ Status verify_finalization(SimulatedCluster& cluster) {
   return {ErrorCode::kTimeout, "the upgrade was not finalized"};
 }
 
-Status verify_recovery(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
+Status verify_recovery(SimulatedCluster& cluster, Workload& workload, std::optional<VolumeWorkload>& volumes,
+                       FaultInjector& injector) {
   const FaultBudget& budget = injector.get_budget();
   if (!workload.stop_workers(kWorkerStopTimeout)) return {ErrorCode::kTimeout, "P3: the workers did not stop"};
+  if (volumes) DCFS_RETURN_IF_ERROR(volumes->stop_client(kWorkerStopTimeout));
   if (!cluster.get_simulator().run_until([&] { return injector.get_operator().is_idle(); }, kRecoveryTimeout)) {
     return make_error(ErrorCode::kTimeout, "an operator's procedure did not end: {}: {}",
                       injector.get_operator().get_last_error().to_string(), summarize_status(budget.get_last_status()));
@@ -213,6 +219,7 @@ Status verify_recovery(SimulatedCluster& cluster, Workload& workload, FaultInjec
   DCFS_RETURN_IF_ERROR(wait_for_rack_limit(cluster, administrator.cluster->get_map()));
   injector.run_without_redundancy([&] { workload.read_everything(); });
   workload.delete_everything();
+  if (volumes) DCFS_RETURN_IF_ERROR(volumes->delete_volumes());
   return wait_until_empty(cluster, administrator, budget);
 }
 
@@ -235,6 +242,10 @@ RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   simulator.set_network_delay(network_delay / 10, network_delay);
   simulator.enable_retransmission_backoff();
   Recorder recorder(simulator);
+  std::optional<VolumeWorkload> volumes;
+  if (run_options.has_volumes) {
+    recorder.get_history().root_directory = volumes.emplace(cluster, random.draw_seed()).get_workload_root();
+  }
   const uint64_t stripe_size =
       std::stoul(options.settings.at("layout.piece_size")) * std::stoul(options.settings.at("layout.data_pieces"));
   Workload workload(cluster, recorder, random.draw_seed(), stripe_size);
@@ -249,7 +260,7 @@ RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   } else {
     injector.inject_faults(std::chrono::seconds(run_options.fault_seconds));
   }
-  Status recovery = verify_recovery(cluster, workload, injector);
+  Status recovery = verify_recovery(cluster, workload, volumes, injector);
   if (recovery.is_ok() && run_options.finalizes_upgrade) recovery = verify_finalization(cluster);
   report.failures = injector.get_failures();
   for (const history::Violation& violation : history::check_history(recorder.get_history())) {

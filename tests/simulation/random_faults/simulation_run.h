@@ -11,6 +11,7 @@ namespace dcfs::faults {
 struct RunOptions {
   bool finalizes_upgrade = false;    // The cluster starts at the base level, and is finalized during the faults.
   bool has_placement_racks = false;  // With a rack limit, and mostly three parity pieces.
+  bool has_volumes = false;          // See VolumeWorkload.
   uint32_t fault_seconds = 45;
   uint32_t server_count = 0;  // 0 draws it.
   std::set<std::string> required_faults;

@@ -80,20 +80,23 @@ bool Workload::stop_workers(Duration timeout) {
 
 void Workload::read_everything() {
   RecordingClient& client = add_client();
-  cluster_.run(client.get_client(), [&] { return visit_subtree(client, kRootInode, /*should_delete=*/false); });
+  cluster_.run(client.get_client(),
+               [&] { return visit_subtree(client, recorder_.get_history().root_directory, /*should_delete=*/false); });
 }
 
 void Workload::delete_everything() {
   RecordingClient& client = get_client(0);
-  cluster_.run(client.get_client(), [&] { return visit_subtree(client, kRootInode, /*should_delete=*/true); });
+  cluster_.run(client.get_client(),
+               [&] { return visit_subtree(client, recorder_.get_history().root_directory, /*should_delete=*/true); });
 }
 
 Task<> Workload::create_initial_files(RecordingClient& client) {
   for (uint64_t index = 0; index < kDirectoryCount; ++index) {
     directories_.push_back(
-        (co_await client.create_directory({kRootInode, fmt::format("directory-{}", index)})).value());
+        (co_await client.create_directory({recorder_.get_history().root_directory, fmt::format("directory-{}", index)}))
+            .value());
   }
-  tree_root_ = (co_await client.create_directory({kRootInode, "tree"})).value();
+  tree_root_ = (co_await client.create_directory({recorder_.get_history().root_directory, "tree"})).value();
   const OpenedFile marker = (co_await client.create_file(make_entry("marker", 0))).value();
   marker_file_ = marker.inode;
   co_await client.close(marker);

@@ -3,6 +3,8 @@
 #include "metadata/leader/handlers/coordinator.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/mutation.h"
+#include "metadata/leader/volumes/quota_enforcement.h"
+#include "metadata/leader/volumes/volume_rules.h"
 
 namespace dcfs::metadata {
 namespace {
@@ -39,6 +41,7 @@ proto::InodeRecord make_inode(const proto::CreateInode::Request& request, const 
     attributes.set_device_number(request.device_number());
   }
   attributes.set_mode(mode);
+  attributes.set_volume_id(parent.attributes().volume_id());
   attributes.set_user_id(request.user_id());
   attributes.set_group_id(inherits_group ? parent.attributes().group_id() : request.group_id());
   return inode;
@@ -62,8 +65,10 @@ Task<Result<proto::Outcome>> create_inode(Leadership& leadership, const proto::C
   DCFS_CO_RETURN_IF_ERROR(check_new_inode(request));
   DCFS_CO_ASSIGN_OR_RETURN(const auto parent,
                            co_await inspect_free_name(leadership, request.directory_id(), request.name()));
+  DCFS_CO_RETURN_IF_ERROR(co_await check_creation_quota(leadership, parent.attributes().volume_id()));
   NamespacePlan plan;
-  plan.grants_write_lease = request.acquire_write_lease() && S_ISREG(request.mode());
+  plan.grants_write_lease = request.acquire_write_lease() && S_ISREG(request.mode()) &&
+                            !leadership.volumes.has_reached_byte_limit(parent.attributes().volume_id());
   InodePlacer& placer = leadership.inode_placer;
   ShardId shard_id = leadership.shard_id;
   if (S_ISDIR(request.mode())) shard_id = placer.place_directory(parent.attributes());
@@ -86,8 +91,10 @@ Task<Result<proto::Attributes>> read_link_target(Leadership& leadership, InodeId
 }
 
 Task<Result<proto::Outcome>> link_inode(Leadership& leadership, const proto::Link::Request& request) {
-  DCFS_CO_RETURN_IF_ERROR(co_await inspect_free_name(leadership, request.directory_id(), request.name()));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto parent,
+                           co_await inspect_free_name(leadership, request.directory_id(), request.name()));
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes target, co_await read_link_target(leadership, request.inode_id()));
+  DCFS_CO_RETURN_IF_ERROR(check_same_volume(target.volume_id(), parent.attributes().volume_id()));
   NamespacePlan plan;
   plan.add_set_entry(request.directory_id(), request.name(), 0, make_entry(request.inode_id(), target.mode()));
   plan.add_change_links(request.inode_id(), 1);
@@ -102,6 +109,7 @@ Task<Result<proto::Outcome>> remove_entry(Leadership& leadership, const proto::R
                            co_await inspect_existing_entry(leadership, request.directory_id(), request.name()));
   DCFS_CO_RETURN_IF_ERROR(check_expected_entries(request.preconditions(), entry.inode_id(), /*target_id=*/0));
   DCFS_CO_RETURN_IF_ERROR(check_entry_type(entry, request.is_directory()));
+  DCFS_CO_RETURN_IF_ERROR(check_not_volume_root(leadership, entry.inode_id()));
   NamespacePlan plan;
   plan.add_set_entry(request.directory_id(), request.name(), entry.inode_id(), std::nullopt);
   plan.add_change_links(entry.inode_id(), -1);

@@ -55,6 +55,15 @@ Response<proto::ListDanglingExtents> handle_request(Leadership& leadership,
 Response<proto::GetShardStatistics> handle_request(Leadership& leadership,
                                                    const proto::GetShardStatistics::Request& request);
 
+// In volumes/volume_handlers.cpp and volumes/tree_summary.cpp.
+Response<proto::CreateVolume> handle_request(Leadership& leadership, const proto::CreateVolume::Request& request);
+Response<proto::UpdateVolume> handle_request(Leadership& leadership, const proto::UpdateVolume::Request& request);
+Response<proto::DeleteVolume> handle_request(Leadership& leadership, const proto::DeleteVolume::Request& request);
+Response<proto::ListVolumes> handle_request(Leadership& leadership, const proto::ListVolumes::Request& request);
+Response<proto::GetShardUsage> handle_request(Leadership& leadership, const proto::GetShardUsage::Request& request);
+Response<proto::SetQuotaShares> handle_request(Leadership& leadership, const proto::SetQuotaShares::Request& request);
+Response<proto::SummarizeTrees> handle_request(Leadership& leadership, const proto::SummarizeTrees::Request& request);
+
 // In backup_handlers.cpp.
 Response<proto::ProtectBackup> handle_request(Leadership& leadership, const proto::ProtectBackup::Request& request);
 Response<proto::ReleaseBackupPins> handle_request(Leadership& leadership,

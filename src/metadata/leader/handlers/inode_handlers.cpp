@@ -6,6 +6,7 @@
 #include "metadata/leader/mutation.h"
 #include "metadata/leader/recall.h"
 #include "metadata/leader/revocation.h"
+#include "metadata/leader/volumes/quota_enforcement.h"
 #include "metadata/state/attributes.h"
 #include "metadata/state/locks.h"
 
@@ -72,6 +73,7 @@ Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
   const InodeId inode_id = request.inode_id();
   const SessionId session_id = request.header().session_id();
   DCFS_CO_RETURN_IF_ERROR(check_range(request.range()));
+  DCFS_CO_RETURN_IF_ERROR(co_await check_lease_quota(leadership, request));
   const Range range = Range::from_proto(request.range()).expand_to_blocks();
   leadership.write_leases.recall_if_fragmented(inode_id, session_id);
   DCFS_CO_ASSIGN_OR_RETURN(Claim claim, co_await claim_for_writing(leadership, inode_id, range, session_id));
@@ -85,11 +87,15 @@ Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
                          request.header().request_id());
   }
 
+  const uint64_t max_end = get_max_lease_end(leadership, request);
+  if (max_end < range.end) co_return Status(ErrorCode::kStaleVersion, "the volume has reached its byte limit");
   proto::ShardCommand command = make_command(request.header());
   command.mutable_grant_write_lease()->set_inode_id(inode_id);
   proto::WriteLease& lease = *command.mutable_grant_write_lease()->mutable_lease();
-  *lease.mutable_range() =
-      claim.extend_range(leadership.write_leases.find_next_other_lease(inode_id, range.end, session_id)).to_proto();
+  *lease.mutable_range() = claim
+                               .extend_range(std::min(max_end, leadership.write_leases.find_next_other_lease(
+                                                                   inode_id, range.end, session_id)))
+                               .to_proto();
   *lease.mutable_order() = leadership.sessions.make_order();
   Result<proto::Outcome> outcome = co_await leadership.propose(std::move(command));
   if (claim.has_waiters()) leadership.scope.spawn(hold_claim(std::move(claim), kMinimumLeaseTenure));
@@ -130,6 +136,7 @@ proto::LockWaitChain find_holder_chain(const Leadership& leadership, const proto
 Response<proto::SetAttributes> handle_request(Leadership& leadership, const proto::SetAttributes::Request& request) {
   auto response = make_changes_response<proto::SetAttributes>(
       co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
+        DCFS_CO_RETURN_IF_ERROR(co_await check_size_quota(leadership, request));
         DCFS_CO_ASSIGN_OR_RETURN(
             const Claim claim,
             co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, request.header().session_id()));
@@ -168,6 +175,8 @@ Response<proto::AcquireWriteLease> handle_request(Leadership& leadership,
   proto::AcquireWriteLease::Response response;
   response.set_is_size_watched(co_await is_size_watched(leadership, request));
   response.set_has_capabilities(has_capabilities(leadership.get_state(), outcome.inode()));
+  response.set_is_quota_exempt(request.purpose() != proto::AcquireWriteLease::WRITING &&
+                               leadership.volumes.has_reached_byte_limit(outcome.inode().volume_id()));
   *response.mutable_granted() = outcome.write_lease().range();
   *response.mutable_write_lease() = outcome.write_lease().order();
   *response.mutable_inode() = lease_outcome_attributes(leadership, outcome.inode(), request.header().session_id());

@@ -3,6 +3,7 @@
 #include "metadata/leader/handlers/coordinator.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/mutation.h"
+#include "metadata/leader/volumes/volume_rules.h"
 
 namespace dcfs::metadata {
 namespace {
@@ -58,6 +59,7 @@ Task<Result<NamespacePlan>> plan_rename(Leadership& leadership, const proto::Ren
   DCFS_CO_ASSIGN_OR_RETURN(const auto found,
                            co_await inspect_name(leadership, target_parent_id, request.target_name()));
   const proto::EntryRecord& target = found.entry();
+  DCFS_CO_RETURN_IF_ERROR(co_await check_rename_volumes(leadership, request, source, found));
   DCFS_CO_RETURN_IF_ERROR(check_target(request, target));
   DCFS_CO_RETURN_IF_ERROR(check_expected_entries(request.preconditions(), source.inode_id(), target.inode_id()));
 

@@ -122,6 +122,7 @@ Task<Result<SessionId>> create_session(Leadership& leadership, const proto::Open
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
   // Any other file that the client opens still has a link then.
   if (const std::shared_ptr<Session> session = leadership.sessions.find(session_id)) {
+    session->max_feature_level = decode_feature_level(request.max_feature_level());
     session->record_open_inodes(request.open_inode_ids(), leadership.replica.get_applied_index());
   }
   co_return session_id;

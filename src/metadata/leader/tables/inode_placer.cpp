@@ -1,5 +1,6 @@
 #include "metadata/leader/tables/inode_placer.h"
 
+#include "cluster/volumes.h"
 #include "common/timeouts.h"
 
 namespace dcfs::metadata {
@@ -15,7 +16,8 @@ constexpr Duration kMinStreamDuration = 250ms;
 ShardId InodePlacer::place_directory(const proto::Attributes& parent) {
   Directory& directory = record_creation(parent.inode_id());
   const bool has_sibling = std::exchange(directory.has_new_subdirectory, true) || parent.link_count() > 2;
-  return has_sibling || parent.inode_id() == kRootInode ? choose_next_shard(directory) : shard_id_;
+  return has_sibling || parent.inode_id() == kRootInode || is_volume_root(parent) ? choose_next_shard(directory)
+                                                                                  : shard_id_;
 }
 
 ShardId InodePlacer::place_file(InodeId directory_id, SessionId session_id) {

@@ -60,6 +60,12 @@ std::set<SessionId> WriteLeaseTable::list_holders(InodeId inode_id) const {
   return holder_ids;
 }
 
+std::set<InodeId> WriteLeaseTable::list_inodes() const {
+  std::set<InodeId> inode_ids;
+  for (const auto& [inode_id, file] : files_) inode_ids.insert(inode_id);
+  return inode_ids;
+}
+
 bool WriteLeaseTable::has_silent_holder(InodeId inode_id) const {
   const auto file = files_.find(inode_id);
   return file != files_.end() && std::ranges::any_of(file->second.holdings, [&](const auto& holding) {
@@ -118,6 +124,12 @@ void WriteLeaseTable::recall_if_fragmented(InodeId inode_id, SessionId session_i
   const Holding* holding = find_holding(session_id, inode_id);
   if (holding != nullptr && holding->list.leases_size() >= kMaxLeasesPerHolding) {
     add_recall(session_id, inode_id, kWholeFile, Order(), /*is_optional=*/true);
+  }
+}
+
+void WriteLeaseTable::request_release(InodeId inode_id) {
+  for (const auto& [begin, lease] : files_.at(inode_id).leases) {
+    add_recall(lease.session_id, inode_id, kWholeFile, lease.order, /*is_optional=*/true);
   }
 }
 

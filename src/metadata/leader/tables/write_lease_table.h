@@ -24,6 +24,7 @@ class WriteLeaseTable {
   // True if a session that is silent, but not yet absent, has a lease. It probably has the file open.
   bool has_silent_holder(InodeId inode_id) const;
   std::set<SessionId> list_holders(InodeId inode_id) const;
+  std::set<InodeId> list_inodes() const;
   // True if the session's leases cover every byte of `range`.
   bool has_range_locked(SessionId session_id, InodeId inode_id, Range range) const;
   // True if `recall`, as a release, would free anything.
@@ -35,6 +36,8 @@ class WriteLeaseTable {
   std::set<SessionId> recall(InodeId inode_id, Range range, SessionId requester_id);
   // Recalls all of a session's leases on the inode if they have become too many for one record.
   void recall_if_fragmented(InodeId inode_id, SessionId session_id);
+  // Recalls all leases on the inode. A holder that does not answer keeps them, and so its buffered writes.
+  void request_release(InodeId inode_id);
 
   // Asks each holder that may still buffer writes from before the order `sequence` to commit them. Returns those.
   std::set<SessionId> request_commits(InodeId inode_id, uint64_t sequence);

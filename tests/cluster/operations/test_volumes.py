@@ -1,0 +1,86 @@
+"""Volumes, quotas and usage through the commands, a mount and the Python package."""
+
+import errno
+import json
+import mmap
+import os
+import time
+
+import pytest
+from harness import KIB, MIB, import_package, make_data, run_command
+from system_calls import expect_errno
+
+
+def get_usage(cluster, path, *flags):
+    return json.loads(cluster.run_client_command("usage", "--json", *flags, path).stdout)
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND])
+def test_a_writer_gets_edquot_and_keeps_every_accepted_byte(cluster, flags):
+    cluster.run_client_command("volume create", "team", "--byte-limit", "8MiB")
+    mount = cluster.mount()
+    path = mount / "team/file"
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT | flags)
+    chunk = make_data(2 * MIB + 1234, seed=1)
+    accepted = bytearray()
+    with pytest.raises(OSError) as error:
+        for _ in range(300):
+            accepted += chunk[: os.write(descriptor, chunk)]
+            time.sleep(0.05)
+    assert error.value.errno == errno.EDQUOT
+    os.fsync(descriptor)
+
+    with mmap.mmap(descriptor, 0) as mapping:
+        assert mapping[:] == accepted
+        mapping[-4:] = accepted[-4:] = b"tail"
+        with expect_errno(errno.EDQUOT):
+            os.write(descriptor, chunk)
+    os.close(descriptor)
+    assert (cluster.mount() / "team/file").read_bytes() == accepted
+    assert get_usage(cluster, "/team") == {"bytes": len(accepted), "inodes": 2}
+    with expect_errno(errno.EDQUOT):
+        (mount / "team/new").touch()
+    assert os.statvfs(path).f_bavail == 0
+
+    with expect_errno(errno.EXDEV):
+        path.rename(mount / "moved")
+    run_command("mv", path, mount / "moved")
+    (mount / "team/new").write_bytes(chunk)
+
+
+def test_usage_and_limits_are_reported(cluster):
+    cluster.run_client_command("volume create", "team", "--inode-limit", "100")
+    cluster.run_client_command("volume set", "team", "--byte-limit", "64MiB")
+    directory = cluster.mount() / "team/directory"
+    directory.mkdir()
+    (directory / "file").write_bytes(bytes(MIB))
+    os.chown(directory / "file", 4321, 4321)
+
+    figures = run_command("df", "-k", "--output=size,used,avail,itotal,iused", directory).stdout.splitlines()[1]
+    assert [int(figure) for figure in figures.split()] == [64 * KIB, KIB, 63 * KIB, 100, 3]
+    users = get_usage(cluster, "/team", "--by-user")["users"]
+    assert [(user["uid"], user["bytes"], user["inodes"]) for user in users] == [(4321, MIB, 1), (0, 0, 2)]
+    with import_package().Client(cluster.config) as client:
+        assert client.usage("/team/directory") == (MIB, 2)
+        with expect_errno(errno.ENOENT):
+            client.usage("/team/absent")
+    cluster.run_client_command("volume set", "team", "--inode-limit", "unlimited")
+    (volume,) = json.loads(cluster.run_client_command("volume list", "--json").stdout)["volumes"]
+    assert volume.items() >= {"name": "team", "bytes": MIB, "byte_limit": 64 * MIB, "inode_limit": None}.items()
+    assert json.loads(cluster.run_client_command("fsck", "--json").stdout)["corrected_usage_records"] == 0
+
+    (directory.parents[1] / "plain").mkdir()
+    for command, *arguments, message in [
+        ("volume create", "team", "volume team already exists"),
+        ("volume create", "plain", "/plain already exists"),
+        ("volume create", "a/b", 'invalid volume name "a/b"'),
+        ("volume create", "other", "--byte-limit", "0", "'0' is not positive"),
+        ("volume create", "other", "--inode-limit", "-5", "'-5' is not a positive integer"),
+        ("volume set", "taem", "--inode-limit", "5", 'volume "taem" does not exist'),
+        ("volume set", "team", "expected at least one setting"),
+        ("volume delete", "team", "volume team is not empty"),
+        ("usage", "team", "'team' must start with /"),
+        ("usage", "/team/absent", "/team/absent"),
+    ]:
+        result = cluster.run_client_command(command, *arguments, check=False)
+        assert result.returncode != 0 and message in result.stderr, result.stderr

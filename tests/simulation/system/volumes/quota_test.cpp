@@ -1,0 +1,85 @@
+#include "simulation/system/support/volume_fixture.h"
+
+namespace dcfs {
+namespace {
+
+class QuotaTest : public testing::Test, public VolumeFixture {};
+
+TEST_F(QuotaTest, WritersOnAllShardsStopSoonAndLoseNoAcceptedWrite) {
+  static constexpr uint64_t kWriterCount = 16;
+  static constexpr uint64_t kWriteLength = 3000;
+  static constexpr Duration kWriteInterval = 50ms;
+  const VolumeId volume = add_volume("team", make_limits(2 * kMiB));
+  int64_t accepted_bytes = 0;
+  std::vector<TestClient> clients;
+  for (uint64_t index = 0; index < kWriterCount; ++index) {
+    const InodeId parent = make_directory(fmt::format("/team/{}", index));
+    const FileHandle handle = clients.emplace_back(cluster).create("file", kWritable, parent).handle;
+    clients.back().spawn([&accepted_bytes, handle](FileSystem& files) -> Task<> {
+      Result<uint64_t> result = 0;
+      for (uint64_t offset = 0; result.is_ok(); offset += kWriteLength) {
+        co_await sleep_for(kWriteInterval);
+        result = co_await files.write(handle, offset, make_test_data(kWriteLength, offset));
+        if (result.is_ok()) accepted_bytes += kWriteLength;
+      }
+      EXPECT_EQ(result.get_status().to_errno(), EDQUOT);
+      EXPECT_EQ((co_await files.close(handle)).get_message(), "");
+    });
+  }
+  ASSERT_TRUE(
+      cluster.get_simulator().run_until([&] { return std::ranges::all_of(clients, &TestClient::is_idle); }, 20s));
+  EXPECT_GE(accepted_bytes, 2 * kMiB);
+  EXPECT_LE(accepted_bytes, 2 * kMiB + 3s / kWriteInterval * kWriterCount * kWriteLength);
+  EXPECT_EQ(get_usage(volume), UsagePair(accepted_bytes, 1 + 2 * kWriterCount));
+  write_file("/outside", kMiB);
+}
+
+TEST_F(QuotaTest, AFullVolumePermitsEverythingButGrowth) {
+  const VolumeId volume = add_volume("team", make_limits(kMiB));
+  const InodeId sparse = write_file("/team/sparse", kBlockSize);
+  ASSERT_TRUE(set_size(sparse, kMiB).is_ok());
+  const InodeId large = write_file("/team/large", kMiB);
+  run_for(1s);
+  const FileHandle handle = writer.open(sparse, kWritable);
+  EXPECT_TRUE(writer.write(handle, 10, "overwrite").is_ok());
+  EXPECT_EQ(writer.write(handle, kBlockSize, "hole").get_code(), ErrorCode::kQuotaExceeded);
+  EXPECT_EQ(writer.write(handle, kMiB, "end").get_code(), ErrorCode::kQuotaExceeded);
+  EXPECT_TRUE(writer.sync(handle).is_ok());
+  EXPECT_EQ(set_size(sparse, 2 * kMiB).get_code(), ErrorCode::kQuotaExceeded);
+  EXPECT_EQ(create_inode(volume, "new").get_code(), ErrorCode::kQuotaExceeded);
+  EXPECT_TRUE(rename_entry(volume, "large", volume, "renamed").is_ok());
+  EXPECT_TRUE(set_size(large, kMiB - 1).is_ok());
+
+  ASSERT_TRUE(writer.remove("renamed", volume).is_ok());
+  EXPECT_TRUE(writer.write(handle, kBlockSize, "hole").is_ok());
+  EXPECT_TRUE(writer.close(handle).is_ok());
+}
+
+TEST_F(QuotaTest, AnOpenUnlinkedFileCounts) {
+  const VolumeId volume = add_volume("team", make_limits(kMiB));
+  const FileHandle handle = writer.open(write_file("/team/file", kMiB), kReadOnly);
+  remove_file("/team/file");
+  EXPECT_EQ(get_usage(volume), UsagePair(0, 1));
+  const FileHandle new_handle = writer.create("new", kWritable, volume).handle;
+  EXPECT_EQ(writer.write(new_handle, 0, "data").get_code(), ErrorCode::kQuotaExceeded);
+  ASSERT_TRUE(writer.close(handle).is_ok());
+  write_file("/team/next", 100);
+}
+
+TEST_F(QuotaTest, TheInodeLimitAppliesAtOnceAfterAChangeAndARestart) {
+  const VolumeId volume = add_volume("team", make_limits(0, 10));
+  const InodeId parent = resolve_path(make_directory_on("/team", 1));
+  run_for(1s);
+  for (int index = 0; index < 20; ++index) std::ignore = create_inode(parent, std::to_string(index));
+  EXPECT_EQ(get_usage(volume), UsagePair(0, 10));
+
+  const std::vector<ServerId> servers = list_running_servers();
+  crash_servers(servers);
+  start_servers(servers);
+  EXPECT_EQ(create_inode(parent, "new").get_code(), ErrorCode::kQuotaExceeded);
+  ASSERT_TRUE(administer(change_volume, "team", make_limits(0, 0)).is_ok());
+  EXPECT_TRUE(create_inode(parent, "new").is_ok());
+}
+
+}  // namespace
+}  // namespace dcfs
