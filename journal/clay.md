@@ -72,6 +72,19 @@ Clay's gain falls from 1.5x to 1.2x with two losses, and to about 1.1x with a st
 are worse. It is still the faster one, so it stays the default. Both miss the limit ratio of 1.2 with the straggler. The limit is
 only 1.6 s at this size, and these runs do not show whether the excess of 2 to 3 s is fixed or grows with the data.
 
+## Three parity pieces
+
+8+3 read 8 pieces per lost one. The goal was 4.5. Only the last option was built; the other figures are calculated.
+
+| Option | Pieces read | Why not |
+| --- | --- | --- |
+| d = 10 | 3.3 | Its 81 layers fit no power of two, and one slow helper prevents the repair |
+| The 8+2 code and an uncoupled third parity piece | 4.5 for ten pieces and 8 for the last: 4.82 | It misses the goal, although it keeps codewords of 128 KiB |
+| **d = 9, with a virtual twelfth piece** | 4.5, counted for every lost and omitted piece | Codewords have 256 KiB, so fewer short stripes qualify |
+
+The virtual piece's pair has the highest bit of the layer index, so only it couples two rows. A degraded read that uses the first parity piece, as at 8+2, would fetch
+both rows from all eight sources. The planner therefore prefers piece 10. Measured in cells: 4.5 or 5 for a lost cell, and 8 or 9 for its row, in the second or the first half.
+
 ## Failures
 
 - The first two-loss case passed a delay of 0 s, which means no second loss, so it only repeated the first case: 1.10 to 1.15

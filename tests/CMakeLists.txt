@@ -48,6 +48,8 @@ add_test(NAME RandomFaults.KeepEveryPromiseWithPlacementRacks
          COMMAND fault_simulation --placement-racks --first-seed 2001 --seed-count ${seeds_per_test})
 add_test(NAME RandomFaults.KeepEveryPromiseInVolumes
          COMMAND fault_simulation --volumes --first-seed 3001 --seed-count ${seeds_per_test})
+add_test(NAME RandomFaults.KeepEveryPromiseWithTripleParityClay
+         COMMAND fault_simulation --placement-racks --triple-parity-clay --first-seed 3001)
 add_test(NAME RandomFaults.ClientsAvoidASlowRackAndASlowServer
          COMMAND fault_simulation --placement-racks --first-seed 2165)
 add_test(NAME RandomFaults.ASeedReplaysExactly COMMAND fault_simulation --check-determinism --seed-count 2 --jobs 2)

@@ -114,7 +114,7 @@ constexpr auto kDefinitions = std::to_array<Definition>({
     {"layout.max_pieces_per_rack", CountField{&ClusterSettings::max_pieces_per_rack, 0, 4},
      "The most pieces of a stripe, or replicas of metadata, in one placement rack; 0 means no limit."},
     {"layout.codec", ChoiceField{&ClusterSettings::uses_clay_codec, "reed-solomon", "clay"},
-     "The code of new 8+2 stripes. Short stripes and other widths always use reed-solomon."},
+     "The code of new 8+2 and 8+3 stripes. Short stripes and other widths always use reed-solomon."},
     {"layout.piece_size", PowerOfTwoSizeField{&ClusterSettings::piece_size, 16 * kKiB, kMiB},
      "The size of each piece of a full stripe."},
     {"layout.cell_size", PowerOfTwoSizeField{&ClusterSettings::cell_size, kBlockSize, kMiB},
@@ -148,6 +148,11 @@ Status apply_setting(ClusterSettings& settings, std::string_view key, std::strin
   const std::string text = boost::trim_copy(std::string(value));
   return std::visit([&](const auto& field) { return field.parse(settings, text); }, definition->field)
       .add_context(definition->key);
+}
+
+bool is_clay_enabled(const ClusterSettings& settings, uint64_t parity_count) {
+  return settings.uses_clay_codec &&
+         (parity_count <= 2 || settings.min_client_level >= features::kTripleParityClay.level);
 }
 
 Status check_levels(const ClusterSettings& settings) {

@@ -34,6 +34,14 @@ struct ClusterSettings {
 inline constexpr std::string_view kFeatureLevelKey = "cluster.feature_level";
 inline constexpr std::string_view kMinClientLevelKey = "cluster.min_client_level";
 
+namespace features {
+// Stripes of 8+3 pieces use the Clay codec. Clients decode them, so it needs this minimum client level too.
+inline constexpr Feature kTripleParityClay{4};
+}  // namespace features
+
+// True if new stripes with `parity_count` parity pieces use the Clay codec where it is defined for their shape.
+bool is_clay_enabled(const ClusterSettings& settings, uint64_t parity_count);
+
 // Metadata survives as many losses as data does. This is also the fewest failure domains that a cluster can have.
 inline uint32_t get_raft_replica_count(const ClusterSettings& settings) { return 2 * settings.parity_piece_count + 1; }
 

@@ -17,7 +17,7 @@ class CodingProgram {
   // A block of the codeword, or an intermediate value: piece index x depth + block index. Indexes from the stripe's
   // piece count on are intermediate.
   using Operand = uint16_t;
-  static constexpr size_t kMaxOperandCount = 384;
+  static constexpr size_t kMaxOperandCount = 896;  // Clay at 8+3, with three intermediate pieces.
   using OperandSet = std::bitset<kMaxOperandCount>;
   using Addresses = std::array<uint8_t*, kMaxOperandCount>;
 

@@ -1,5 +1,6 @@
 #include "codec/program_cache.h"
 
+#include <bit>
 #include <map>
 #include <tuple>
 
@@ -7,17 +8,25 @@
 #include "codec/reed_solomon.h"
 
 namespace dcfs {
+namespace {
+
+CodingProgram make_program(const StripeLayout& layout, PieceMask sources, PieceMask targets) {
+  if (layout.codec == CodecId::kReedSolomon) return make_reed_solomon_program(sources, targets);
+  return targets == 0 ? make_clay_decoder(layout.parity_count, sources)
+                      : make_clay_repairer(layout.parity_count, sources, std::countr_zero(targets));
+}
+
+}  // namespace
 
 std::shared_ptr<const CodingProgram> get_program(const StripeLayout& layout, PieceMask sources, PieceMask targets) {
   constexpr size_t kCapacity = 512;
-  thread_local std::map<std::tuple<CodecId, PieceMask, PieceMask>, std::shared_ptr<const CodingProgram>> programs;
+  // The depth of a codeword identifies the code.
+  thread_local std::map<std::tuple<uint32_t, PieceMask, PieceMask>, std::shared_ptr<const CodingProgram>> programs;
   if (programs.size() > kCapacity) programs.clear();
-  const bool is_clay = layout.codec == CodecId::kClay;
-  auto& program = programs[{layout.codec, sources, is_clay ? 0 : targets}];
-  if (!program) {
-    program = std::make_shared<CodingProgram>(is_clay ? make_clay_program(sources)
-                                                      : make_reed_solomon_program(sources, targets));
-  }
+  // One Clay decoder serves all targets.
+  if (layout.codec == CodecId::kClay && std::popcount(sources) == layout.data_count) targets = 0;
+  auto& program = programs[{layout.get_codeword_depth(), sources, targets}];
+  if (!program) program = std::make_shared<CodingProgram>(make_program(layout, sources, targets));
   return program;
 }
 

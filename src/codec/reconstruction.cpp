@@ -82,13 +82,16 @@ class BlockTable {
   std::vector<uint8_t> is_checksum_known_;
 };
 
+bool is_source_set(const StripeLayout& layout, PieceMask sources, PieceMask target_pieces) {
+  const int surplus = std::popcount(sources) - layout.data_count;
+  return surplus == 0 || (surplus == 1 && can_repair(layout, sources, target_pieces));
+}
+
 Status check_arguments(const StripeLayout& layout, const std::vector<PieceRange>& ranges, PieceMask sources,
                        const StripeBlocks& targets) {
   const PieceMask target_pieces = get_piece_mask(targets);
-  const int surplus = std::popcount(sources) - layout.data_count;
   if (targets.size() != layout.get_piece_count() || target_pieces == 0 || (sources & target_pieces) != 0 ||
-      sources > make_piece_mask(targets.size()) ||
-      (surplus != 0 && !(surplus == 1 && can_repair(layout, target_pieces)))) {
+      sources > make_piece_mask(targets.size()) || !is_source_set(layout, sources, target_pieces)) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot reconstruct pieces {:#b} of a {}+{} stripe from pieces {:#b}", target_pieces,
                       layout.data_count, layout.parity_count, sources);
@@ -153,7 +156,8 @@ class ProgramReconstruction final : public Reconstruction {
  private:
   Status compute_codeword(uint32_t first_block) {
     const uint32_t depth = layout_.get_codeword_depth();
-    CodingProgram::Addresses addresses{};
+    CodingProgram::Addresses addresses;
+    std::fill_n(addresses.begin() + targets_.size() * depth, layout_.parity_count * depth, nullptr);
     for (uint32_t operand = 0; operand < targets_.size() * depth; ++operand) {
       addresses[operand] = table_.get_address(operand / depth, first_block + operand % depth);
     }
@@ -180,8 +184,11 @@ class ProgramReconstruction final : public Reconstruction {
 
 }  // namespace
 
-bool can_repair(const StripeLayout& layout, PieceMask target_pieces) {
-  return layout.codec == CodecId::kClay && std::has_single_bit(target_pieces);
+bool can_repair(const StripeLayout& layout, PieceMask candidates, PieceMask target_pieces) {
+  if (layout.codec != CodecId::kClay || !std::has_single_bit(target_pieces)) return false;
+  const uint32_t partner = std::countr_zero(target_pieces) ^ 1;
+  return std::popcount(candidates) > layout.data_count &&
+         (partner == layout.get_piece_count() || (candidates >> partner & 1) != 0);
 }
 
 BlockSet expand_to_codewords(const StripeLayout& layout, const BlockSet& blocks) {
@@ -235,12 +242,18 @@ std::optional<PieceMask> find_sufficient_sources(const StripeLayout& layout, con
     return std::nullopt;
   }
   const auto is_sufficient = [&](PieceMask sources) {
-    return std::popcount(sources) >= layout.data_count &&
+    return is_source_set(layout, sources, target_pieces) &&
            std::ranges::equal(list_required_blocks(layout, sources, targets), available, is_subset);
   };
   if (is_sufficient(candidates)) return candidates;
-  for (const uint32_t piece : list_pieces(candidates)) {
-    if (is_sufficient(candidates ^ 1U << piece)) return candidates ^ 1U << piece;
+  if (std::popcount(candidates) <= layout.data_count) return std::nullopt;
+  // At most two candidates are surplus.
+  const std::vector<uint32_t> pieces = list_pieces(candidates);
+  for (auto first = pieces.begin(); first != pieces.end(); ++first) {
+    for (auto second = first; second != pieces.end(); ++second) {
+      const PieceMask sources = candidates & ~(1U << *first | 1U << *second);
+      if (is_sufficient(sources)) return sources;
+    }
   }
   return std::nullopt;
 }

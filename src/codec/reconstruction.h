@@ -10,8 +10,9 @@
 // target block, or one more than that where can_repair() holds.
 namespace dcfs {
 
-// True if the codec computes `target_pieces` from all the other pieces while reading less than `data_count` of them.
-bool can_repair(const StripeLayout& layout, PieceMask target_pieces);
+// True if the codec computes `target_pieces` from `data_count` + 1 of `candidates`, which has no target, while reading
+// less than `data_count` whole pieces.
+bool can_repair(const StripeLayout& layout, PieceMask candidates, PieceMask target_pieces);
 
 // Returns all blocks of the codewords that `blocks` touch. Those blocks of any `data_count` pieces determine `blocks`.
 BlockSet expand_to_codewords(const StripeLayout& layout, const BlockSet& blocks);

@@ -11,13 +11,12 @@ namespace {
 constexpr uint32_t kBytesPerShortPiece = 16 * kKiB;
 // Clay's rebuild is worth at most a tenth of a piece in padding.
 constexpr uint32_t kMinPieceBytesPerPaddingByte = 10;
-constexpr uint32_t kClayCodewordSize = kClayDepth * kBlockSize;
 static_assert(kMinPieceBytesPerPaddingByte > kClayDataCount, "no piece may hold only padding");
 
 bool is_valid_size(uint32_t size) { return size > 0 && size <= kMaxPieceSize && size % kBlockSize == 0; }
 
 bool fits_clay(uint32_t data_count, uint32_t parity_count, uint32_t piece_size) {
-  return data_count == kClayDataCount && parity_count == kClayParityCount && piece_size % kClayCodewordSize == 0;
+  return has_clay_code(data_count, parity_count) && piece_size % (get_clay_depth(parity_count) * kBlockSize) == 0;
 }
 
 }  // namespace
@@ -46,7 +45,7 @@ StripeLayout choose_layout(const StripeLayout& full_layout, uint32_t length) {
   layout.piece_size = align_up(divide_round_up(length, data_count), kBlockSize);
   // Rounding the piece size up can make the last pieces unnecessary.
   layout.data_count = divide_round_up(length, layout.piece_size);
-  const uint32_t padded_size = align_up(layout.piece_size, kClayCodewordSize);
+  const uint32_t padded_size = align_up(layout.piece_size, get_clay_depth(layout.parity_count) * kBlockSize);
   if (layout.codec == CodecId::kClay && fits_clay(layout.data_count, layout.parity_count, padded_size) &&
       padded_size <= full_layout.piece_size &&
       padded_size - layout.piece_size <= padded_size / kMinPieceBytesPerPaddingByte) {

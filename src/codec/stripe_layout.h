@@ -17,10 +17,17 @@ inline constexpr uint32_t kMaxPieceSize = kMiB;
 // The values are part of the disk and wire formats.
 enum class CodecId : uint8_t { kReedSolomon = 0, kClay = 1 };
 
-// Clay is defined for 8+2 pieces, each a whole number of codewords.
+// Clay is defined for 8+2 and 8+3 pieces, each a whole number of codewords.
 inline constexpr uint32_t kClayDataCount = 8;
 inline constexpr uint32_t kClayParityCount = 2;
-inline constexpr uint32_t kClayDepth = 32;
+inline constexpr uint32_t kClayDepth = 32;  // With kClayParityCount.
+
+constexpr bool has_clay_code(uint32_t data_count, uint32_t parity_count) {
+  return data_count == kClayDataCount && (parity_count == kClayParityCount || parity_count == kClayParityCount + 1);
+}
+constexpr uint32_t get_clay_depth(uint32_t parity_count) {
+  return parity_count > kClayParityCount ? 2 * kClayDepth : kClayDepth;
+}
 
 // A contiguous range of a stripe's bytes inside one cell.
 struct CellRange {
@@ -55,7 +62,7 @@ struct StripeLayout {
   // its own, followed by those of the data blocks at the same offset.
   uint32_t get_checksum_stride(uint32_t piece_index) const { return 4 * (is_parity(piece_index) ? 1 + data_count : 1); }
   // Returns how many consecutive blocks of each piece are coded together.
-  uint32_t get_codeword_depth() const { return codec == CodecId::kClay ? kClayDepth : 1; }
+  uint32_t get_codeword_depth() const { return codec == CodecId::kClay ? get_clay_depth(parity_count) : 1; }
   // Returns the stripe's bytes, padding included.
   uint32_t get_capacity() const { return data_count * piece_size; }
   // Returns where the bytes [offset, offset + length) of the stripe are, in order. They must be within the capacity.

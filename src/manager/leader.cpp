@@ -7,6 +7,7 @@
 #include "cluster/peer_connector.h"
 #include "cluster/racks.h"
 #include "cluster/witness_set.h"
+#include "codec/stripe_layout.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "manager/membership/upgrade_rules.h"
@@ -326,13 +327,19 @@ Leader::Answer<proto::InitializeCluster> Leader::handle(proto::InitializeCluster
     DCFS_CO_RETURN_IF_ERROR(check_levels(settings));
     const FeatureLevel level{static_cast<uint32_t>(settings.feature_level)};
     DCFS_CO_RETURN_IF_ERROR(check_no_outdated_servers(controller_.describe_cluster(), level));
-    queue_edit([request, level](StateUpdate& update) {
+    // Earlier clients could not read such a cluster.
+    const bool needs_new_clients = level.has_feature(features::kTripleParityClay) && settings.uses_clay_codec &&
+                                   has_clay_code(settings.data_piece_count, settings.parity_piece_count) &&
+                                   !is_clay_enabled(settings, settings.parity_piece_count);
+    queue_edit([request, level, needs_new_clients](StateUpdate& update) {
       if (update.get_change().cluster().is_initialized()) return;
       for (const auto& setting : request.settings()) {
         const std::string key = normalize_setting_key(setting.key());
         if (key != kFeatureLevelKey) update.put_setting(key, setting.value());
       }
       update.put_feature_level(level);
+      if (needs_new_clients)
+        update.put_setting(std::string(kMinClientLevelKey), std::to_string(features::kTripleParityClay.level));
       update.edit_cluster().set_is_initialized(true);
       update.add_event(fmt::format("the cluster was initialized with {} servers", request.server_count()));
     });

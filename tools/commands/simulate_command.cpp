@@ -2,6 +2,7 @@
 
 #include "admin/loss_report.h"
 #include "cluster/settings.h"
+#include "codec/stripe_layout.h"
 #include "commands/commands.h"
 #include "projection/projection.h"
 
@@ -33,7 +34,8 @@ Result<projection::Code> parse_code(std::string_view text, std::string_view code
   DCFS_RETURN_IF_ERROR(apply_setting(settings, "layout.data_pieces", text.substr(0, separator)));
   DCFS_RETURN_IF_ERROR(apply_setting(settings, "layout.parity_pieces", text.substr(separator + 1)));
   DCFS_RETURN_IF_ERROR(apply_setting(settings, "layout.codec", codec));
-  const bool is_clay = settings.uses_clay_codec && settings.data_piece_count == 8 && settings.parity_piece_count == 2;
+  const bool is_clay =
+      settings.uses_clay_codec && has_clay_code(settings.data_piece_count, settings.parity_piece_count);
   return projection::Code(settings.data_piece_count, settings.parity_piece_count, is_clay);
 }
 

@@ -36,7 +36,7 @@ struct ProjectionOptions {
 struct Code {
   uint32_t data_count = 0;
   uint32_t parity_count = 0;
-  bool is_clay = false;  // Only at 8+2.
+  bool is_clay = false;  // Only at 8+2 and 8+3.
 };
 
 struct LossProjection {

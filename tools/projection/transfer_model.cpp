@@ -110,12 +110,12 @@ Route TransferModel::make_route(const manager::ModelCluster::SentTask& sent, dou
     return std::ranges::count(sources, destination.slot(), &proto::GroupTask::Source::slot) > 0;
   });
   const bool is_clay_repair = cluster_.get_state().get_settings().uses_clay_codec && !is_copy &&
-                              sources.size() == kClaySourceCount && sent.task.destinations_size() == 1;
+                              sources.size() >= kClaySourceCount && sent.task.destinations_size() == 1;
   for (const proto::GroupTask::Source& source : sources) {
     const bool is_copied =
         std::ranges::count(sent.task.destinations(), source.slot(), &proto::SlotAssignment::slot) > 0;
     if (is_clay_repair) {
-      add_transfer(source.drive_id(), true, kClayReadFraction);
+      add_transfer(source.drive_id(), true, kClayReadFraction * kClaySourceCount / static_cast<float>(sources.size()));
     } else if (is_copy ? is_copied : !source.is_spare()) {
       add_transfer(source.drive_id(), true, 1);
     }

@@ -85,24 +85,32 @@ void ReadPlanner::try_avoid_piece(uint32_t piece_index, Duration delay, const st
 
 std::optional<StripeBlocks> ReadPlanner::plan_reconstruction(const StripeBlocks& targets,
                                                              PieceMask avoided_pieces) const {
-  // Among equals, the piece index decides. Slots rotate with the stripe id, so that spreads the load.
   const BlockSet codewords = list_codeword_blocks(layout_, targets);
-  std::vector<std::pair<size_t, uint32_t>> candidates;
+  // With the third parity piece of Clay as a source, each half of a codeword needs only the same half of the others.
+  StripeLayout half_layout = layout_;
+  half_layout.parity_count = kClayParityCount;
+  const BlockSet source_blocks = list_codeword_blocks(half_layout, targets);
+  std::vector<std::tuple<size_t, bool, uint32_t>> candidates;
   for (uint32_t index = 0; index < pieces_.size(); ++index) {
     const bool is_good =
         (avoided_pieces >> index & 1) == 0 || is_subset(codewords, assembler_.get_received_blocks()[index]);
     // What a piece supplies to the caller in any case costs nothing extra.
     const size_t extra_block_count =
-        (codewords & ~pieces_[index].requested & ~assembler_.get_needed_blocks()[index]).count();
-    if (is_good && targets[index].none()) candidates.emplace_back(extra_block_count, index);
+        (source_blocks & ~pieces_[index].requested & ~assembler_.get_needed_blocks()[index]).count();
+    const bool needs_other_half = source_blocks != codewords && layout_.is_parity(index) && index + 1 < pieces_.size();
+    if (is_good && targets[index].none()) candidates.emplace_back(extra_block_count, needs_other_half, index);
   }
   if (candidates.size() < layout_.data_count) return std::nullopt;
+  // Among equals, the piece index decides. Slots rotate with the stripe id, so that spreads the load.
   std::ranges::sort(candidates);
-  // A repair has one more source to wait for, which pays only if it spares blocks of the data pieces.
-  const bool is_repair = can_repair(layout_, get_piece_mask(targets)) && candidates[layout_.data_count - 2].first > 0;
-  if (!is_repair) candidates.resize(layout_.data_count);
+  const auto get_piece_bit = [&](size_t rank) { return 1U << std::get<uint32_t>(candidates[rank]); };
   PieceMask sources = 0;
-  for (const auto& [extra_block_count, index] : candidates) sources |= 1U << index;
+  for (size_t rank = 0; rank < layout_.data_count; ++rank) sources |= get_piece_bit(rank);
+  // A repair has one more source to wait for, which pays only if it spares blocks of the data pieces.
+  if (candidates.size() > layout_.data_count && std::get<size_t>(candidates[layout_.data_count - 2]) > 0) {
+    const PieceMask repair_sources = sources | get_piece_bit(layout_.data_count);
+    if (can_repair(layout_, repair_sources, get_piece_mask(targets))) sources = repair_sources;
+  }
   return list_required_blocks(layout_, sources, targets);
 }
 

@@ -72,7 +72,7 @@ void WritableGroups::find_widest_group() const {
 }
 
 StripeLayout WritableGroups::make_layout(uint32_t width, uint32_t parity_count) const {
-  return {.codec = map_.get_settings().uses_clay_codec ? CodecId::kClay : CodecId::kReedSolomon,
+  return {.codec = is_clay_enabled(map_.get_settings(), parity_count) ? CodecId::kClay : CodecId::kReedSolomon,
           .data_count = static_cast<uint8_t>(width - parity_count),
           .parity_count = static_cast<uint8_t>(parity_count),
           .group_width = static_cast<uint8_t>(width),

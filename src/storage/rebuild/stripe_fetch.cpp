@@ -71,13 +71,25 @@ std::vector<PieceSource> select_further_sources(const FetchRequest& request, con
   return selection;
 }
 
-// Returns one source for each of the other pieces if a repair is possible and worthwhile, and nothing otherwise.
+PieceMask get_source_mask(const auto& sources) {
+  PieceMask mask = 0;
+  for (const auto& source : sources) mask |= 1U << source.piece_index;
+  return mask;
+}
+
+// Returns `data_count` + 1 sources if a repair is possible and worthwhile, and nothing otherwise.
 std::vector<PieceSource> select_repair_sources(const FetchRequest& request, const SourceLoadTracker& loads) {
   const PieceMask targets = get_target_mask(request);
-  if (!can_repair(request.layout, targets)) return {};
-  const std::vector<PieceSource> sources = select_further_sources(request, loads, 0, 1);
-  const auto is_target = [&](const PieceSource& source) { return (targets >> source.piece_index & 1) != 0; };
-  if (sources.size() <= request.layout.data_count || std::ranges::any_of(request.sources, is_target)) return {};
+  const PieceMask candidates = get_source_mask(request.sources);
+  if ((candidates & targets) != 0 || !can_repair(request.layout, candidates, targets)) return {};
+  std::vector<PieceSource> sources = select_further_sources(request, loads, 0, request.layout.parity_count - 1);
+  if (sources.size() > request.layout.data_count + 1U) {
+    // The manager expects all sources, spares included, to share a repair's reads. Piece indexes rotate among them.
+    sources.erase(std::ranges::max_element(sources, {}, [&](const PieceSource& source) {
+      return std::tuple(can_repair(request.layout, candidates ^ 1U << source.piece_index, targets), source.is_slow,
+                        loads.estimate_wait_seconds(source.drive), source.piece_index);
+    }));
+  }
   const double typical_wait =
       std::max(loads.estimate_wait_seconds(sources[sources.size() / 2].drive), to_seconds(loads.get_mean_read_time()));
   // Decoding can leave out one slow source. With more of them, a repair at least reads less from each.
@@ -85,12 +97,6 @@ std::vector<PieceSource> select_repair_sources(const FetchRequest& request, cons
       std::ranges::count_if(sources, &PieceSource::is_slow) == 1 ||
       loads.estimate_wait_seconds(sources.back().drive) > kRepairWaitFactor * typical_wait + kRepairWaitSeconds;
   return has_straggler ? std::vector<PieceSource>() : sources;
-}
-
-PieceMask get_source_mask(const auto& sources) {
-  PieceMask mask = 0;
-  for (const auto& source : sources) mask |= 1U << source.piece_index;
-  return mask;
 }
 
 StripeBlocks list_whole_pieces(const StripeLayout& layout, PieceMask pieces) {

@@ -134,12 +134,19 @@ class MockPieceServers {
     publish(drive, [](auto& delta) { return delta.mutable_drives(); });
   }
 
+  void put_setting(std::string_view key, std::string value) {
+    proto::SettingRecord setting;
+    setting.set_key(std::string(key));
+    setting.set_value(std::move(value));
+    publish(setting, [](auto& delta) { return delta.mutable_settings(); });
+  }
+
   // Creates the group, or gives it a new version.
-  void put_group(GroupId id, const std::vector<DriveId>& drives) {
+  void put_group(GroupId id, const std::vector<DriveId>& drives, uint32_t parity_count = 2) {
     proto::GroupRecord group;
     group.set_id(id);
     group.set_version(map_.get_epoch());
-    group.set_parity_count(2);
+    group.set_parity_count(parity_count);
     group.mutable_drive_ids()->Assign(drives.begin(), drives.end());
     publish(group, [](auto& delta) { return delta.mutable_groups(); });
   }

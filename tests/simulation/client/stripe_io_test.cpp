@@ -128,6 +128,34 @@ TEST_F(StripeIo, DegradedReadOfAClayStripeUsesTheRepair) {
   EXPECT_EQ(take_total(&MockPieceServer::read_bytes), 8 * kMiB);
 }
 
+TEST_F(StripeIo, ThreeParityPiecesUseClayOnceEveryClientSupportsIt) {
+  for (GroupId id = 1; id <= MockPieceServers::kGroupCount; ++id)
+    servers_.put_group(id, {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, /*parity_count=*/3);
+  servers_.put_setting(kFeatureLevelKey, "4");
+  simulator_.run_for(1s);
+  EXPECT_EQ(parse_layout(write_stripe(8 * kMiB).layout())->codec, CodecId::kReedSolomon);
+  servers_.put_setting(kMinClientLevelKey, "4");
+  simulator_.run_for(1s);
+  const proto::Stripe stripe = write_stripe(8 * kMiB);
+  take_down(find_holder(stripe, 2));
+  const auto count_read_cells = [&](uint32_t first_cell, uint32_t cell_count) {
+    time_read(stripe, first_cell * kCellSize, cell_count * kCellSize);
+    return static_cast<double>(take_total(&MockPieceServer::read_bytes)) / kCellSize;
+  };
+  EXPECT_EQ(count_read_cells(2, 1), 5);
+  EXPECT_EQ(count_read_cells(10, 1), 4.5);
+  EXPECT_EQ(count_read_cells(0, 8), 9);
+  EXPECT_EQ(count_read_cells(8, 8), 8);
+  EXPECT_EQ(count_read_cells(0, 64), 64);
+
+  for (const uint32_t lost_piece : {10, 3}) {
+    take_down(find_holder(stripe, lost_piece));
+    for (int read = 0; read < 100; ++read)
+      time_read(stripe, simulator_.get_random()() % (6 * kMiB),
+                1 + simulator_.get_random()() % (2 * kMiB >> read % 10));
+  }
+}
+
 TEST_F(StripeIo, RepairSurvivesADamagedChecksumOfABlockThatItOmits) {
   const proto::Stripe stripe = write_stripe(kMiB);
   take_down(find_holder(stripe, 0));

@@ -101,6 +101,8 @@ int main(int argc, char** argv) {
       ->excludes("--finalize-upgrade", "--servers");
   app.add_flag("--volumes", options.run.has_volumes, "Run the load in a volume, and fill a small volume repeatedly")
       ->excludes("--finalize-upgrade");
+  app.add_flag("--triple-parity-clay", options.run.uses_triple_parity_clay, "Use 8+3 stripes with the Clay codec")
+      ->needs("--placement-racks");
   app.add_option("--faults", options.run.required_faults, "Fault types that every seed uses often, besides its own")
       ->delimiter(',')
       ->check(CLI::IsMember(dcfs::faults::FaultInjector::list_fault_names()));

@@ -68,6 +68,16 @@ void draw_placement_racks(Random& random, SimulatedClusterOptions& options) {
   options.settings["rebuild.rack_grace_period"] = random.draw_element<std::string>({"0s", "10s", "60s"});
 }
 
+void use_triple_parity_clay(SimulatedClusterOptions& options) {
+  options.placement_rack_count = 8;
+  options.server_count = 24;
+  options.drive_bandwidth = 0;
+  options.settings["layout.data_pieces"] = std::to_string(kClayDataCount);
+  options.settings["layout.parity_pieces"] = "3";
+  options.settings["layout.max_pieces_per_rack"] = "2";
+  options.settings["layout.piece_size"] = std::to_string(get_clay_depth(3) * kBlockSize);
+}
+
 std::string describe_shape(const SimulatedClusterOptions& options, Duration network_delay) {
   std::string text = fmt::format("servers={}x{} threads={} racks={} drive={}/s network={}/s delay={} raft_log={}",
                                  options.server_count, options.drives_per_server, options.max_data_thread_count,
@@ -229,6 +239,7 @@ RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   Random random(seed);
   SimulatedClusterOptions options = draw_cluster_options(random, run_options.server_count);
   if (run_options.has_placement_racks) draw_placement_racks(random, options);
+  if (run_options.uses_triple_parity_clay) use_triple_parity_clay(options);
   if (run_options.finalizes_upgrade) {
     options.settings[std::string(kFeatureLevelKey)] = std::to_string(kBaseFeatureLevel.number);
   }

@@ -9,9 +9,10 @@
 namespace dcfs::faults {
 
 struct RunOptions {
-  bool finalizes_upgrade = false;    // The cluster starts at the base level, and is finalized during the faults.
-  bool has_placement_racks = false;  // With a rack limit, and mostly three parity pieces.
-  bool has_volumes = false;          // See VolumeWorkload.
+  bool finalizes_upgrade = false;        // The cluster starts at the base level, and is finalized during the faults.
+  bool has_placement_racks = false;      // With a rack limit, and mostly three parity pieces.
+  bool has_volumes = false;              // See VolumeWorkload.
+  bool uses_triple_parity_clay = false;  // Requires has_placement_racks.
   uint32_t fault_seconds = 45;
   uint32_t server_count = 0;  // 0 draws it.
   std::set<std::string> required_faults;

@@ -31,7 +31,8 @@ uint8_t invert(uint8_t value) {
 }
 
 struct ClayStripe {
-  ClayStripe(uint32_t piece_size, uint64_t seed) : layout{CodecId::kClay, 8, 2, 10, piece_size, 128 * kKiB} {
+  ClayStripe(uint32_t piece_size, uint64_t seed, uint8_t parity_count = 2)
+      : layout{CodecId::kClay, 8, parity_count, static_cast<uint8_t>(8 + parity_count), piece_size, 128 * kKiB} {
     std::mt19937_64 random(seed);
     const Buffer data = Buffer::allocate(layout.get_capacity());
     for (uint8_t& byte : data.get_span()) byte = random();
@@ -65,7 +66,7 @@ struct ClayStripe {
 
   // Returns the number of blocks that it read.
   size_t expect_reconstruction(PieceMask sources, PieceMask target_pieces, const BlockSet& blocks) const {
-    StripeBlocks targets(kPieceCount);
+    StripeBlocks targets(pieces.size());
     for (const uint32_t index : list_pieces(target_pieces)) targets[index] = blocks;
     const std::vector<PieceRange> ranges = read_sources(sources, targets);
     const auto results = reconstruct_blocks(kStripe, layout, ranges, sources, targets);
@@ -169,6 +170,73 @@ TEST(ClayCodec, AShortStripeIsPaddedOnlyIfThatIsCheap) {
   EXPECT_EQ(choose_layout(full_layout, 1536 * kKiB).piece_size, 192 * kKiB);
   full_layout.codec = CodecId::kReedSolomon;
   EXPECT_EQ(choose_layout(full_layout, 6656 * kKiB).piece_size, 832 * kKiB);
+}
+
+// The partner of piece 10 is piece 11, which stores zeros and is the ninth data piece of each layer.
+TEST(TripleParityClayCodec, EncodingSatisfiesTheReferenceDefinition) {
+  const ClayStripe stripe(4 * kCodewordSize, 6, 3);
+  const auto get_stored = [&](uint32_t index, uint32_t offset) -> uint8_t {
+    return index == 11 ? 0 : stripe.pieces[index].data.data()[offset];
+  };
+  for (uint32_t offset = 0; offset < stripe.layout.piece_size; offset += 251) {
+    std::array<uint8_t, 12> uncoupled{};
+    for (uint32_t index = 0; index < uncoupled.size(); ++index) {
+      const uint32_t layer_bit = kBlockSize << index / 2;
+      uncoupled[index] = get_stored(index, offset);
+      if (((offset & layer_bit) != 0) != (index % 2 == 1))
+        uncoupled[index] ^= multiply(2, get_stored(index ^ 1, offset ^ layer_bit));
+    }
+    for (uint32_t parity = 8; parity < 11; ++parity) {
+      uint8_t sum = multiply(uncoupled[11], invert((parity + 1) ^ 8));
+      for (uint32_t index = 0; index < 8; ++index) sum ^= multiply(uncoupled[index], invert((parity + 1) ^ index));
+      ASSERT_EQ(sum, uncoupled[parity]) << "offset " << offset;
+    }
+  }
+}
+
+TEST(TripleParityClayCodec, EverySingleLossIsRepairedFromHalfOfAnyNinePiecesWithItsPartner) {
+  const ClayStripe stripe(4 * kCodewordSize, 7, 3);
+  const BlockSet whole_piece = make_block_set(0, stripe.layout.piece_size);
+  for (uint32_t lost = 0; lost < 11; ++lost) {
+    for (const uint32_t unread : list_pieces(make_piece_mask(11) ^ 1U << lost)) {
+      const PieceMask sources = make_piece_mask(11) ^ 1U << lost ^ 1U << unread;
+      ASSERT_EQ(can_repair(stripe.layout, sources, 1U << lost), unread != (lost ^ 1));
+      if (unread == (lost ^ 1)) continue;
+      EXPECT_EQ(stripe.expect_reconstruction(sources, 1U << lost, whole_piece), 9 * whole_piece.count() / 2);
+    }
+  }
+}
+
+TEST(TripleParityClayCodec, AnyEightPiecesDecodeAnyOfTheOthers) {
+  const ClayStripe stripe(2 * kCodewordSize, 8, 3);
+  for (PieceMask lost = 0; lost < make_piece_mask(11); ++lost) {
+    if (std::popcount(lost) != 3) continue;
+    for (PieceMask targets = lost; targets != 0; targets = (targets - 1) & lost)
+      stripe.expect_reconstruction(make_piece_mask(11) ^ lost, targets, make_block_set(0, stripe.layout.piece_size));
+  }
+}
+
+TEST(TripleParityClayCodec, RandomRangesOfDataPiecesAreReconstructed) {
+  const ClayStripe stripe(4 * kCodewordSize, 9, 3);
+  std::mt19937_64 random(9);
+  for (int iteration = 0; iteration < 500; ++iteration) {
+    const PieceMask target = 1U << random() % 8;
+    PieceMask sources = make_piece_mask(11) ^ target;
+    const int source_count = 8 + iteration % 2;
+    while (std::popcount(sources) > (can_repair(stripe.layout, sources, target) ? source_count : 8))
+      sources &= ~(1U << random() % 11);
+    const uint32_t offset = random() % stripe.layout.piece_size;
+    const uint32_t length = 1 + random() % (stripe.layout.piece_size - offset) / (1 + random() % 20);
+    stripe.expect_reconstruction(sources, target, make_block_set(offset, length));
+  }
+}
+
+TEST(TripleParityClayCodec, APieceOfHalfACodewordUsesReedSolomon) {
+  StripeLayout layout{CodecId::kClay, 8, 3, 11, kMiB, 128 * kKiB};
+  EXPECT_EQ(choose_layout(layout, 4 * kMiB).codec, CodecId::kClay);
+  EXPECT_EQ(choose_layout(layout, 3 * kMiB).codec, CodecId::kReedSolomon);
+  layout.piece_size = 3 * kCodewordSize;
+  EXPECT_EQ(parse_layout(serialize_layout(layout)).get_code(), ErrorCode::kInvalidArgument);
 }
 
 TEST(ClayCodec, OtherShapesUseReedSolomon) {
