@@ -104,3 +104,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The readers' p99 latency is above 0.5 s.
+      - alert: DcfsBackupOverdue
+        expr: dcfs_backup_age_seconds > 2 * 3600
+        for: 1h30m
+        labels: {severity: warning}
+        annotations:
+          summary: The last metadata backup is over three hours old, or there is none.
+          description: Check `systemctl status dcfs-backup.timer dcfs-backup.service` on the backup host.
+      - alert: DcfsClientLostWrites
+        expr: increase(dcfs_lost_writers_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A client crashed or stopped responding while it wrote, so its unsynced writes may be lost.
+          description: "`dcfs events` names the client and its host."

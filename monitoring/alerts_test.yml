@@ -115,3 +115,16 @@ tests:
           - {labels: '{alertname="DcfsRebuildStalled"}', value: 1}
           - {labels: '{alertname="DcfsServerOut"}', value: 1}
           - {labels: '{alertname="DcfsSlowReads"}', value: 1}
+  - name: An overdue backup and a lost writer fire, and hourly backups do not
+    interval: 1m
+    input_series:
+      - {series: 'dcfs_backup_age_seconds{instance="overdue"}', values: 0+60x240}
+      - {series: 'dcfs_backup_age_seconds{instance="hourly"}', values: 0+60x60 0+60x60 0+60x120}
+      - {series: 'dcfs_lost_writers_total{instance="recent"}', values: 0x230 1x10}
+      - {series: 'dcfs_lost_writers_total{instance="earlier"}', values: 0x100 1x140}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing", instance!=""})
+        eval_time: 4h
+        exp_samples:
+          - {labels: '{alertname="DcfsBackupOverdue", instance="overdue"}', value: 1}
+          - {labels: '{alertname="DcfsClientLostWrites", instance="recent"}', value: 1}

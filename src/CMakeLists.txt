@@ -11,6 +11,7 @@ dcfs_add_library(manager dcfs_cluster dcfs_codec dcfs_placement dcfs_raft)
 dcfs_add_library(metadata dcfs_cluster dcfs_codec dcfs_placement dcfs_raft)
 dcfs_add_library(storage dcfs_cluster dcfs_codec dcfs_drive)
 dcfs_add_library(client dcfs_cluster dcfs_codec)
+set_property(SOURCE client/monitoring/client_reporter.cpp PROPERTY COMPILE_DEFINITIONS DCFS_VERSION="${PROJECT_VERSION}")
 dcfs_add_library(compaction dcfs_client)
 
 dcfs_add_library(server dcfs_compaction dcfs_manager dcfs_metadata dcfs_storage)

@@ -8,6 +8,7 @@
 
 #include "admin/fault_list.h"
 #include "admin/loss_report.h"
+#include "cluster/backup_time.h"
 #include "cluster/cluster_map.h"
 #include "common/units.h"
 #include "runtime/async/traffic_class.h"
@@ -126,9 +127,11 @@ std::string explain_health(const ClusterStatus& status) {
 std::string describe_capacity(const ClusterStatus& status) {
   std::string usage;
   if (status.usable_bytes() > 0) {
+    // The two sizes are rounded separately, so they can differ by a byte in an empty cluster.
+    const uint64_t used_bytes = align_down(status.usable_bytes() - status.available_bytes(), kBlockSize);
     usage = fmt::format("{}{:.0f}% used, {} of {} available; ", status.is_full() ? "full: " : "",
-                        std::ceil(100.0 * (status.usable_bytes() - status.available_bytes()) / status.usable_bytes()),
-                        format_size(status.available_bytes()), format_size(status.usable_bytes()));
+                        std::ceil(100.0 * used_bytes / status.usable_bytes()), format_size(status.available_bytes()),
+                        format_size(status.usable_bytes()));
   }
   std::string pins;
   if (status.pinned_raw_bytes() > 0) {
@@ -138,6 +141,13 @@ std::string describe_capacity(const ClusterStatus& status) {
   return fmt::format("{}{} of files; {} of {} raw used{}{}", usage, format_size(status.file_bytes()),
                      format_size(status.used_raw_bytes()), format_size(status.raw_bytes()), pins,
                      status.accepts_writes() ? "" : "; not accepting writes");
+}
+
+std::string describe_backup(const ClusterStatus& status) {
+  if (status.has_backup_age_ms()) return format_duration(divide_round_up(status.backup_age_ms(), 1000) * 1s) + " ago";
+  return decode_feature_level(status.feature_level()).has_feature(features::kBackupTime)
+             ? "none recorded; run `dcfs metadata backup`"
+             : "not recorded until the upgrade is finalized";
 }
 
 std::optional<double> get_rebuild_progress(const ClusterStatus& status) {
@@ -209,6 +219,7 @@ Json convert_status_to_json(const ClusterStatus& status) {
       {"feature_level", decode_feature_level(status.feature_level()).number},
       {"upgrade_finalized", status.feature_level() >= kMaxFeatureLevel.number},
       {"client_errors", status.client_error_count()},
+      {"lost_writers", status.lost_writer_count()},
       {"accepts_writes", status.accepts_writes()},
       {"capacity",
        {{"raw_bytes", status.raw_bytes()},
@@ -238,6 +249,7 @@ Json convert_status_to_json(const ClusterStatus& status) {
        {{"fully_replicated", status.is_metadata_fully_replicated()},
         {"raft_groups_without_quorum", status.raft_groups_without_quorum()},
         {"garbage_collection", status.is_garbage_collection_off() ? "off" : "on"},
+        {"backup_age_seconds", status.has_backup_age_ms() ? Json(to_seconds(status.backup_age_ms() * 1ms)) : Json()},
         {"leader_servers", status.leader_servers()},
         {"replica_servers", status.replica_servers()}}},
       {"servers", servers}};
@@ -264,6 +276,7 @@ std::string format_status(const ClusterStatus& status) {
          fmt::format("Metadata  {}; leaders on servers {}\n",
                      status.is_metadata_fully_replicated() ? "fully replicated" : "not fully replicated",
                      fmt::join(status.leader_servers(), ", ")) +
+         fmt::format("Backup    {}\n", describe_backup(status)) +
          fmt::format("Capacity  {}\n", describe_capacity(status)) + format_reserve(status) +
          fmt::format("Version   {}\nLevel     {}\n", format_versions(status), describe_feature_level(status));
 }

@@ -21,6 +21,8 @@ std::string format_health(const ClusterStatus& status);
 std::string explain_health(const ClusterStatus& status);
 // Gives the use and the free space as `df` does, and then the raw bytes.
 std::string describe_capacity(const ClusterStatus& status);
+// Gives the age of the last metadata backup.
+std::string describe_backup(const ClusterStatus& status);
 // From 0 to 1, while a rebuild is active.
 std::optional<double> get_rebuild_progress(const ClusterStatus& status);
 std::string describe_rebuild(const ClusterStatus& status);

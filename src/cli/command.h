@@ -47,6 +47,8 @@ void add_tools_manual_command(CLI::App& app);
 void add_complete_command(CLI::App& app);
 void add_status_commands(CLI::App& app);
 void add_monitor_command(CLI::App& app);
+void add_client_management_commands(CLI::App& app);
+void add_top_command(CLI::App& app);
 void add_config_commands(CLI::App& app);
 void add_operations_commands(CLI::App& app);
 void add_upgrade_commands(CLI::App& app);

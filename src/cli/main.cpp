@@ -9,6 +9,8 @@ void add_commands(CLI::App& app) {
   dcfs::add_mount_command(app);
   dcfs::add_status_commands(app);
   dcfs::add_monitor_command(app);
+  dcfs::add_client_management_commands(app);
+  dcfs::add_top_command(app);
   dcfs::add_config_commands(app);
   dcfs::add_operations_commands(app);
   dcfs::add_upgrade_commands(app);

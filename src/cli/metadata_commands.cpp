@@ -97,10 +97,17 @@ void add_metadata_commands(CLI::App& app) {
   restore.add_flag("--trust-backup", arguments->recovery.trusts_backup,
                    "Proceed although drives have pieces of another `dcfs init` or copy");
   for (CLI::App* command : {&backup, &restore}) {
-    command->add_option("file", arguments->backup_path, "The backup file")->required();
+    command->add_option("file", arguments->backup_path, "The backup file")
+        ->required()
+        ->check([](const std::string& path) {
+          return path == "-"
+                     ? "a backup must be a regular file, not a standard stream; write ./- for a file of that name"
+                     : "";
+        });
   }
   for (CLI::App* command : {&restore, &recover}) {
-    command->add_flag("--dry-run", arguments->recovery.is_dry_run, "Only print the plan and what may be lost");
+    command->add_flag("--dry-run", arguments->recovery.is_dry_run,
+                      "Only check the sources, and print the plan and what may be lost");
     command->add_flag("--discard-lost-shards", arguments->recovery.discards_lost_shards,
                       "Create a shard empty if it has neither a replica nor a backup, which loses its files");
     command->add_flag("--force", arguments->recovery.is_forced,

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <csignal>
@@ -37,22 +38,27 @@ Lineage read_lineage(ClientRuntime& client) {
 Status serve_mount(ClientRuntime& client, MountOptions options) {
   client.get_loop().run_function([&] { client.open_write_connections(); });
   options.lineage_id = read_lineage(client).id;
+  options.client_id = client.get_client_id();
   DCFS_RETURN_IF_ERROR(run_fuse_mount(client.get_loop(), client.get_file_system(), std::move(options)));
   return client.disconnect_file_system();
 }
 
 Result<std::unique_ptr<ClientRuntime>> create_client(const std::filesystem::path& config_path,
-                                                     const fuse::KernelOptions& fuse_options) {
+                                                     const fuse::KernelOptions& fuse_options,
+                                                     const std::string& mount_point, uint64_t client_id) {
   DCFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path));
+  config.mount_point = mount_point;
+  config.file_system.client_id = client_id;
   if (fuse_options.io_timeout_extension) config.file_system.io_timeout_extension = *fuse_options.io_timeout_extension;
   return ClientRuntime::create(config, Role::kClient);
 }
 
 Result<std::unique_ptr<ClientRuntime>> reconnect_cluster(const std::filesystem::path& config_path,
-                                                         const fuse::KernelOptions& fuse_options, uint64_t lineage_id) {
-  DCFS_ASSIGN_OR_RETURN(auto client, create_client(config_path, fuse_options));
+                                                         const fuse::KernelOptions& fuse_options,
+                                                         const fuse::InheritedMount& mount, uint64_t client_id = 0) {
+  DCFS_ASSIGN_OR_RETURN(auto client, create_client(config_path, fuse_options, mount.channel.mount_path, client_id));
   DCFS_RETURN_IF_ERROR(client->connect_cluster());
-  if (lineage_id == 0 || read_lineage(*client).descends_from(lineage_id)) return client;
+  if (mount.lineage_id == 0 || read_lineage(*client).descends_from(mount.lineage_id)) return client;
   return make_error(ErrorCode::kInvalidArgument, "{} names another file system than the mounted one",
                     config_path.string());
 }
@@ -71,7 +77,7 @@ Status check_outside_mount(const std::filesystem::path& path, dev_t mount_device
 
 Status check_takeover(const std::filesystem::path& config_path, const fuse::KernelOptions& fuse_options,
                       const fuse::InheritedMount& mount) {
-  DCFS_ASSIGN_OR_RETURN(const auto client, reconnect_cluster(config_path, fuse_options, mount.lineage_id));
+  DCFS_ASSIGN_OR_RETURN(const auto client, reconnect_cluster(config_path, fuse_options, mount));
   DCFS_RETURN_IF_ERROR(check_outside_mount(config_path, mount.channel.mount_device));
   return check_outside_mount(client->get_config().credential, mount.channel.mount_device);
 }
@@ -86,18 +92,18 @@ Status resume_mount(const std::filesystem::path& config_path, const fuse::Kernel
   const TimePoint deadline =
       std::chrono::steady_clock::now() + timeouts::kNoProgressTimeout +
       fuse_options.io_timeout_extension.value_or(config.is_ok() ? config->file_system.io_timeout_extension : 0s);
-  auto client = reconnect_cluster(config_path, fuse_options, inherited.lineage_id);
+  DCFS_ASSIGN_OR_RETURN(const auto memory, fuse::RestartMemory::attach(UniqueDescriptor(::fcntl(
+                                               inherited.channel.restart_memory_descriptor, F_DUPFD_CLOEXEC, 0))));
+  auto client = reconnect_cluster(config_path, fuse_options, inherited, memory.get_header().client_id);
   // An exit fails every open descriptor. But no call can time out or be interrupted during this wait.
   while (!client.is_ok()) {
     if (inherited.is_restart() && std::chrono::steady_clock::now() >= deadline) {
-      DCFS_ASSIGN_OR_RETURN(const auto memory,
-                            fuse::RestartMemory::attach(UniqueDescriptor(inherited.channel.restart_memory_descriptor)));
       memory.get_header().is_restartable = false;
       return client.get_status().add_context("cannot restart the crashed mount");
     }
     DCFS_LOG_WARNING("cannot resume the mount yet: {}", client.get_status().get_message());
     std::this_thread::sleep_for(timeouts::kProgressCheckInterval);
-    client = reconnect_cluster(config_path, fuse_options, inherited.lineage_id);
+    client = reconnect_cluster(config_path, fuse_options, inherited, memory.get_header().client_id);
   }
   ClientRuntime& runtime = **client;
   runtime.start_transfer_threads();
@@ -128,7 +134,11 @@ Status run_mount(const std::filesystem::path& config_path, const MountArguments&
   configure_logging(LogLevel::kInfo);
   // The programs that use a mount outlive the terminal that started it.
   std::signal(SIGHUP, SIG_IGN);
-  DCFS_ASSIGN_OR_RETURN(const auto client, create_client(config_path, fuse_options));
+  std::error_code ignored_error;  // run_fuse_mount() reports it.
+  DCFS_ASSIGN_OR_RETURN(
+      const auto client,
+      create_client(config_path, fuse_options, std::filesystem::canonical(arguments.mount_point, ignored_error),
+                    /*client_id=*/0));
   // No job depends on a new mount, so a wrong address fails it at once, whatever io_timeout is.
   DCFS_RETURN_IF_ERROR(client->connect_cluster());
   client->start_transfer_threads();

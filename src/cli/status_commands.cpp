@@ -1,16 +1,13 @@
 #include <fmt/chrono.h>
 #include <unistd.h>
 
-#include <thread>
-
 #include "admin/manager_query.h"
 #include "admin/status_report.h"
 #include "cli/command.h"
+#include "cli/terminal.h"
 
 namespace dcfs {
 namespace {
-
-constexpr Duration kWatchInterval = 1s;
 
 struct StatusOptions {
   bool is_json = false;
@@ -19,26 +16,17 @@ struct StatusOptions {
 
 // A terminal shows only the newest status. Elsewhere each is appended, as one line if it is JSON.
 Status watch_status(ClientRuntime& client, bool is_json) {
-  constexpr std::string_view kClearScreen = "\x1b[H\x1b[J";
   const bool is_terminal = isatty(STDOUT_FILENO) != 0;
-  while (true) {
+  print_repeatedly([&] {
     const Result<ClusterStatus> status = query_manager<proto::GetClusterStatus>(client);
     const std::string error = status.get_status().get_message();
-    std::string text;
-    if (is_json) {
-      text =
-          dump_json(status.is_ok() ? convert_status_to_json(*status) : nlohmann::ordered_json{{"error", error}}) + "\n";
-    } else {
-      text = fmt::format("{}{:%F %T}\n{}", is_terminal ? kClearScreen : "\n", fmt::localtime(std::time(nullptr)),
-                         status.is_ok() ? format_status(*status) : fmt::format("Health    unknown: {}\n", error));
-    }
-    if (std::fputs(text.c_str(), stdout) < 0 || std::fflush(stdout) != 0) {
-      // A watch ends normally with the reader of its pipe. main() reports any other error.
-      if (errno == EPIPE) std::clearerr(stdout);
-      return {};
-    }
-    std::this_thread::sleep_for(kWatchInterval);
-  }
+    if (is_json)
+      return dump_json(status.is_ok() ? convert_status_to_json(*status) : nlohmann::ordered_json{{"error", error}}) +
+             "\n";
+    return fmt::format("{}{:%F %T}\n{}", is_terminal ? kClearScreen : "\n", fmt::localtime(std::time(nullptr)),
+                       status.is_ok() ? format_status(*status) : fmt::format("Health    unknown: {}\n", error));
+  });
+  return {};
 }
 
 Status print_status(const std::filesystem::path& config_path, StatusOptions options) {

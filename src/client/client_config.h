@@ -30,6 +30,7 @@ struct ClientConfig {
   bool encrypt_piece_traffic = false;
   uint32_t transfer_thread_count = 3;
   FileSystemOptions file_system;
+  std::string mount_point = {};  // For the list of clients. It is not read from the file.
 };
 
 Result<ClientConfig> load_client_config(const std::filesystem::path& path);

@@ -2,18 +2,16 @@
 
 #include <algorithm>
 
+#include "client/monitoring/client_reporter.h"
 #include "cluster/peer_connector.h"
 #include "common/descriptor_limit.h"
 #include "common/log.h"
-#include "proto/monitoring.pb.h"
 
 namespace dcfs {
 namespace {
 
 constexpr Duration kMapTimeout = 4s;
 constexpr Duration kRootTimeout = 20s;
-constexpr Duration kStatisticsInterval = 1s;
-constexpr Duration kStatisticsTimeout = 10s;
 
 Task<> keep_servers_connected(ClusterClient& cluster, std::vector<PeerConnector::ConnectionType> types) {
   // Those for reads and those for writes together leave at least half of the descriptors to the application.
@@ -59,6 +57,7 @@ ClientRuntime::~ClientRuntime() {
   if (const Status status = disconnect_file_system(); !status.is_ok()) DCFS_LOG_WARNING("{}", status.get_message());
   loop_.run_function([&] {
     scope_.reset();
+    reporter_.reset();
     file_system_.reset();
     cluster_.reset();
     endpoint_.reset();
@@ -111,10 +110,14 @@ Task<Status> ClientRuntime::start_file_system() {
 
 void ClientRuntime::create_file_system() {
   FileSystemOptions options = config_.file_system;
+  while (options.client_id == 0) options.client_id = get_random()();
+  client_id_ = options.client_id;
   options.transfer_threads = transfer_threads_.get();
   file_system_ = std::make_unique<FileSystem>(*cluster_, options);
   scope_ = std::make_unique<TaskScope>();
-  scope_->spawn(report_statistics());
+  reporter_ = std::make_unique<client::ClientReporter>(*cluster_, *file_system_,
+                                                       client::describe_process(options, config_.mount_point),
+                                                       [this] { open_write_connections(); });
   scope_->spawn(keep_servers_connected(
       *cluster_, {{TrafficClass::kClientRead}, {TrafficClass::kReadAhead, transfer_threads_.get()}}));
 }
@@ -123,6 +126,7 @@ Task<Status> ClientRuntime::stop_file_system() {
   if (!file_system_ || is_disconnected_) co_return {};
   const Status status = co_await file_system_->disconnect();
   is_disconnected_ = true;
+  co_await reporter_->finish();
   co_return status.add_context("cannot disconnect cleanly, and any uncommitted writes are lost");
 }
 
@@ -130,22 +134,6 @@ void ClientRuntime::open_write_connections() {
   if (std::exchange(has_write_connections_, true)) return;
   scope_->spawn(keep_servers_connected(
       *cluster_, {{TrafficClass::kClientWrite, transfer_threads_.get()}, {TrafficClass::kClientWrite}}));
-}
-
-// A report that fails is dropped, and an idle client sends none.
-Task<> ClientRuntime::report_statistics() {
-  for (Duration delay{};;) {
-    co_await sleep_for(std::max(kStatisticsInterval, std::exchange(delay, {})));
-    proto::ReportClientStatistics::Request request;
-    request.set_report_id(get_random()() | 1);
-    *request.mutable_statistics() = file_system_->take_statistics();
-    if (request.statistics().writes().ByteSizeLong() > 0) open_write_connections();
-    for (const DriveId drive : file_system_->list_impaired_drives()) request.add_slow_drive_ids(drive);
-    if (request.statistics().ByteSizeLong() == 0 && request.slow_drive_ids().empty()) continue;
-    const auto response = co_await cluster_->call_leader<proto::ReportClientStatistics>(
-        kManagerRaftGroup, std::move(request), kStatisticsTimeout);
-    if (response.is_ok()) delay = response->delay_us() * 1us;
-  }
 }
 
 }  // namespace dcfs

@@ -8,6 +8,10 @@
 
 namespace dcfs {
 
+namespace client {
+class ClientReporter;
+}
+
 // A client in a real process: an event loop with its connections to a cluster. Call these functions from other
 // threads, and use the objects that they return on the loop.
 class ClientRuntime {
@@ -42,11 +46,10 @@ class ClientRuntime {
   EventLoop& get_loop() { return loop_; }
   ClusterClient& get_cluster() { return *cluster_; }
   FileSystem& get_file_system() { return *file_system_; }
+  uint64_t get_client_id() const { return client_id_; }
 
  private:
   ClientRuntime(const ClientConfig& config, const Credential& credential, Role role);
-
-  Task<> report_statistics();
 
   const ClientConfig config_;
   const Credential credential_;
@@ -56,6 +59,8 @@ class ClientRuntime {
   std::unique_ptr<RpcEndpoint> endpoint_;
   std::unique_ptr<ClusterClient> cluster_;
   std::unique_ptr<FileSystem> file_system_;
+  std::unique_ptr<client::ClientReporter> reporter_;
+  uint64_t client_id_ = 0;  // Of `file_system_`.
   bool is_disconnected_ = false;
   bool has_write_connections_ = false;
   std::unique_ptr<TaskScope> scope_;

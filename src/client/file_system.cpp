@@ -5,14 +5,21 @@
 #include "client/file/file_write.h"
 #include "client/file/lock_table.h"
 #include "client/file/open_file_table.h"
+#include "client/monitoring/statistics_recorder.h"
 #include "client/types/posix_types.h"
 #include "client/upgrade/client_state.h"
 #include "client/volume/volume_calls.h"
-#include "cluster/client_statistics.h"
 #include "common/inode_number.h"
 #include "common/timeouts.h"
 
 namespace dcfs {
+namespace features {
+
+// A shard of an earlier level would ignore Rename.whiteout.
+constexpr Feature kWhiteouts{4};
+
+}  // namespace features
+
 namespace {
 
 constexpr uint64_t kMinMemoryLimit = 64 * kMiB;
@@ -33,6 +40,7 @@ uint64_t get_memory_share(const FileSystemOptions& options, uint64_t sixteenths)
 struct FileSystem::Components : client::SessionObserver {
   Components(ClusterClient& cluster_client, const FileSystemOptions& options)
       : cluster(cluster_client),
+        client_id(options.client_id),
         stripe_reader(cluster,
                       std::make_shared<DriveMonitor>(cluster, options.transfer_threads, options.io_timeout_extension),
                       get_memory_share(options, kReadShare)),
@@ -58,6 +66,11 @@ struct FileSystem::Components : client::SessionObserver {
   bool has_locks_or_writers(ShardId shard) const override {
     return locks.has_owners(shard) || files.has_writers(shard);
   }
+  void record_call(std::string_view method_name, Duration latency, bool is_unanswered,
+                   const proto::Attributes* subject) override {
+    statistics.record_metadata_call(method_name, latency, is_unanswered, subject);
+  }
+  uint64_t get_client_id() const override { return client_id; }
   bool watches_sizes() const override { return files.has_kernel_cache(); }
   void describe_kernel_state(ShardId shard, proto::RenewSession::Request& renewal) override {
     files.describe_kernel_state(shard, renewal);
@@ -96,9 +109,10 @@ struct FileSystem::Components : client::SessionObserver {
     return files.get_pages().wait_for_invalidations(inode);
   }
 
-  client::ClientTables get_tables() { return {sessions, locks, files}; }
+  client::ClientTables get_tables() { return {sessions, locks, files, statistics}; }
 
   ClusterClient& cluster;
+  const uint64_t client_id;
   StripeReader stripe_reader;
   StripeWriter stripe_writer;
   SpaceCredit space_credit;
@@ -110,7 +124,7 @@ struct FileSystem::Components : client::SessionObserver {
   client::WriteScheduler write_scheduler;
   client::FileReader reader;
   client::OpenFileTable files;
-  proto::ClientStatistics statistics;
+  client::StatisticsRecorder statistics{files, metadata_cache};
   bool is_pausing = false;
 };
 
@@ -164,6 +178,7 @@ void FileSystem::recover_from_crash(const KernelState& kernel) {
 }
 
 void FileSystem::record_crash_loss(InodeId inode) {
+  components_->statistics.record_crash_loss();
   if (const auto file = components_->files.find_file(inode)) client::record_crash_loss(*file);
 }
 
@@ -214,6 +229,10 @@ Task<Status> FileSystem::remove(InodeId directory, std::string name, bool is_dir
 }
 
 Task<Status> FileSystem::rename(proto::Rename::Request request, Caller caller) {
+  if (request.has_whiteout() && !components_->cluster.get_map().has_feature(features::kWhiteouts)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "RENAME_WHITEOUT needs feature level {}",
+                         features::kWhiteouts.level);
+  }
   co_return co_await components_->metadata.rename(request, components_->make_guard(std::move(caller)));
 }
 
@@ -233,8 +252,7 @@ Task<Result<BufferChain>> FileSystem::read(FileHandle handle, uint64_t offset, u
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
   auto data = co_await components_->reader.read(*state, offset, length, options);
-  record_operation(*components_->statistics.mutable_reads(), get_time() - start_time,
-                   data.is_ok() ? get_total_size(*data) : 0, !data.is_ok());
+  components_->statistics.record_read(*state->file, start_time, data);
   co_return data;
 }
 
@@ -252,7 +270,7 @@ Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buf
     std::ignore = co_await state->file->sync();
     if (!state->write_error.is_ok()) result = state->write_error;
   }
-  record_write(start_time, length, result.get_status());
+  record_write(state->file->inode, start_time, length, result.get_status());
   co_return result;
 }
 
@@ -262,9 +280,8 @@ Result<std::unique_ptr<client::FileWrite>> FileSystem::start_write(FileHandle ha
   return std::make_unique<client::FileWrite>(std::move(state), range_lock, components_->make_guard(std::move(caller)));
 }
 
-void FileSystem::record_write(TimePoint start_time, uint64_t length, const Status& status) {
-  record_operation(*components_->statistics.mutable_writes(), get_time() - start_time, status.is_ok() ? length : 0,
-                   !status.is_ok());
+void FileSystem::record_write(InodeId inode, TimePoint start_time, uint64_t length, const Status& status) {
+  components_->statistics.record_write(inode, start_time, length, status);
 }
 
 void FileSystem::set_direct_reads(FileHandle handle, bool is_direct) {
@@ -303,8 +320,7 @@ Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t off
   if (caller) guard = components_->make_guard(*std::move(caller));
   auto data =
       co_await client::read_leased_pages(*state->file, {offset, offset + length}, read_contents, std::move(guard));
-  record_operation(*components_->statistics.mutable_reads(), get_time() - start_time,
-                   data.is_ok() ? get_total_size(*data) : 0, !data.is_ok());
+  components_->statistics.record_read(*state->file, start_time, data);
   co_return data;
 }
 
@@ -313,7 +329,7 @@ Task<Status> FileSystem::write_back(FileHandle handle, uint64_t offset, Buffer d
   const TimePoint start_time = get_time();
   const uint64_t length = data.size();
   Status status = co_await client::write_back_pages(*state->file, offset, std::move(data));
-  record_write(start_time, length, status);
+  record_write(state->file->inode, start_time, length, status);
   co_return status;
 }
 
@@ -396,7 +412,7 @@ Task<Status> FileSystem::sync(FileHandle handle) {
 Task<Status> FileSystem::flush(FileHandle handle) {
   const TimePoint start_time = get_time();
   Status status = co_await components_->files.sync(handle);
-  record_operation(*components_->statistics.mutable_syncs(), get_time() - start_time, 0, !status.is_ok());
+  components_->statistics.record_sync(start_time, status);
   co_return status;
 }
 
@@ -506,7 +522,7 @@ Task<Result<std::vector<proto::Extent>>> FileSystem::list_extents(InodeId inode)
   return components_->metadata.list_extents(inode);
 }
 
-proto::ClientStatistics FileSystem::take_statistics() { return std::exchange(components_->statistics, {}); }
+proto::ReportClientStatistics::Request FileSystem::take_statistics() { return components_->statistics.take_report(); }
 
 std::vector<DriveId> FileSystem::list_impaired_drives() const {
   return components_->stripe_reader.get_monitor()->list_impaired_drives();

@@ -23,7 +23,7 @@ class FileWrite;
 class RestartLog;
 }  // namespace client
 namespace proto {
-class ClientStatistics;
+class ReportClientStatistics_Request;  // NOLINT(readability-identifier-naming)
 }
 
 struct FileSystemOptions {
@@ -31,6 +31,7 @@ struct FileSystemOptions {
   EndpointPool* transfer_threads = nullptr;  // Optional. It must outlive the FileSystem.
   std::string host_name = {};                // Identifies the client in the events of the cluster.
   Duration io_timeout_extension{};  // How much longer than by default a call waits for a cluster that does not answer.
+  uint64_t client_id = 0;           // A client without one cannot be evicted.
 };
 
 // One client of the file system, by inode id. It is coherent with every other client, and checks no permissions.
@@ -103,7 +104,7 @@ class FileSystem {
   // For a caller that runs the steps of write() itself, and then adds each request to the statistics.
   Result<std::unique_ptr<client::FileWrite>> start_write(FileHandle handle, client::RangeLock& range_lock,
                                                          Caller caller);
-  void record_write(TimePoint start_time, uint64_t length, const Status& status);
+  void record_write(InodeId inode, TimePoint start_time, uint64_t length, const Status& status);
   // Changes OpenFlags::is_direct.
   void set_direct_reads(FileHandle handle, bool is_direct);
   // Clears OpenFlags::is_executed.
@@ -193,8 +194,8 @@ class FileSystem {
   Task<Result<struct statvfs>> get_statistics(InodeId inode);
   // Returns all committed extents of a file, in ascending order.
   Task<Result<std::vector<proto::Extent>>> list_extents(InodeId inode);
-  // Returns the statistics of the reads, writes and syncs since the previous call.
-  proto::ClientStatistics take_statistics();
+  // Returns a report with the operations and losses since the previous call.
+  proto::ReportClientStatistics_Request take_statistics();
   // Returns the drives that this client routes around.
   std::vector<DriveId> list_impaired_drives() const;
 

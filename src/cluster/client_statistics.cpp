@@ -27,6 +27,12 @@ void add_operations(proto::OperationStatistics& totals, const proto::OperationSt
 
 }  // namespace
 
+uint32_t find_metadata_operation(std::string_view method_name) {
+  const auto* operation = std::ranges::find(kMetadataOperations, method_name.substr(method_name.rfind('.') + 1),
+                                            &MetadataOperation::method_name);
+  return operation == kMetadataOperations.end() ? 0 : operation - kMetadataOperations.begin();
+}
+
 void record_operation(proto::OperationStatistics& statistics, Duration latency, uint64_t transferred_bytes,
                       bool has_failed) {
   add_to_bucket(statistics, std::ranges::lower_bound(kLatencyBounds, latency) - kLatencyBounds.begin(), 1);
@@ -56,6 +62,8 @@ void add_statistics(proto::ClientStatistics& totals, const proto::ClientStatisti
   add_operations(*totals.mutable_reads(), addend.reads());
   add_operations(*totals.mutable_writes(), addend.writes());
   add_operations(*totals.mutable_syncs(), addend.syncs());
+  for (const auto& [index, calls] : addend.metadata_calls())
+    add_operations((*totals.mutable_metadata_calls())[index < kMetadataOperations.size() ? index : 0], calls);
 }
 
 proto::OperationStatistics compute_increase(const proto::OperationStatistics& previous,

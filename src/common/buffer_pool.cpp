@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <new>
@@ -18,6 +19,9 @@ size_t get_min_region_size() {
   getrlimit(RLIMIT_AS, &limit);
   return limit.rlim_cur == RLIM_INFINITY ? kMinRegionSize : kMinLimitedRegionSize;
 }
+
+// With base pages of 16 or 64 KiB, a huge page has 32 or 512 MiB, all of which one written byte would make resident.
+int choose_huge_page_advice() { return getpagesize() == 4 * kKiB ? MADV_HUGEPAGE : MADV_NOHUGEPAGE; }
 
 size_t get_offset_in_page(const void* address) {
   return reinterpret_cast<uintptr_t>(address) % BufferPool::kHugePageSize;
@@ -122,7 +126,7 @@ void BufferPool::add_region(size_t min_size) {
   uint8_t* begin = static_cast<uint8_t*>(mapping) + (kHugePageSize - get_offset_in_page(mapping));
   // Huge pages make the kernel's copies and direct I/O cheaper. The first page stays small, because it is all that a
   // mostly idle process needs. A refusal costs only speed.
-  madvise(begin + kHugePageSize, size - kHugePageSize, MADV_HUGEPAGE);
+  madvise(begin + kHugePageSize, size - kHugePageSize, choose_huge_page_advice());
   insert_free_range(begin, size);
 }
 

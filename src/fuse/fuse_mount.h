@@ -16,6 +16,7 @@ struct MountOptions {
   // Called on the calling thread once the mount is in place.
   std::function<void()> on_mounted;
   uint64_t lineage_id = 0;  // Of the cluster.
+  uint64_t client_id = 0;
   // Set after an upgrade. The file system then has no session yet, and `mount_point` and `on_mounted` are unused.
   std::optional<fuse::InheritedMount> inherited = std::nullopt;
 };

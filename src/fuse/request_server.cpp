@@ -54,14 +54,17 @@ RequestServer& get_server(fuse_req_t request) { return *static_cast<RequestServe
 
 Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_system,
                                                             const std::filesystem::path& mount_point,
-                                                            const KernelOptions& fuse_options, InodeId root_inode,
+                                                            const KernelOptions& fuse_options,
+                                                            const MountIdentity& identity,
                                                             const UpgradeOptions& upgrade_options,
                                                             const std::optional<InheritedMount>& inherited) {
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
   server->is_unprivileged_ = fuse_options.is_unprivileged;
   DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get(),
                                                          inherited ? &inherited->channel : nullptr));
-  if (!inherited) server->channel_->get_restart_memory().get_header().root_inode = root_inode;
+  RestartMemory::Header& header = server->channel_->get_restart_memory().get_header();
+  if (!inherited) header.root_inode = identity.root_inode;
+  header.client_id = identity.client_id;
   DCFS_ASSIGN_OR_RETURN(auto memory, SupervisorMemory::create());
   DCFS_ASSIGN_OR_RETURN(auto threads, NotifierThreads::create(server->channel_->get_state(), *memory));
   const SupervisorProcess& supervisor = threads->get_supervisor();

@@ -8,13 +8,19 @@
 
 namespace dcfs::fuse {
 
+// What the successors of a mount's process inherit through its RestartMemory.
+struct MountIdentity {
+  InodeId root_inode = kRootInode;
+  uint64_t client_id = 0;
+};
+
 // Serves one mount on the file system's own event loop, with a coroutine for each request. An operation that the
 // client's caches can answer therefore involves no other thread.
 class RequestServer {
  public:
-  // With `inherited`, it continues that mount, and ignores `root_inode`.
+  // With `inherited`, it continues that mount, and ignores `identity.root_inode`.
   static Result<std::unique_ptr<RequestServer>> mount(FileSystem& file_system, const std::filesystem::path& mount_point,
-                                                      const KernelOptions& fuse_options, InodeId root_inode,
+                                                      const KernelOptions& fuse_options, const MountIdentity& identity,
                                                       const UpgradeOptions& upgrade_options,
                                                       const std::optional<InheritedMount>& inherited);
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cluster/client_statistics.h"
 #include "cluster/generation.h"
 #include "cluster/peer_connector.h"
 #include "cluster/racks.h"
@@ -22,17 +21,9 @@ constexpr Duration kInitializationWait = 1s;
 // `dcfs status` answers within 5 s.
 constexpr Duration kMaxReportWait = 3s;
 constexpr Duration kMaxStatisticsAge = 200ms;
-// All clients together send at most one report of their statistics in this time.
-constexpr Duration kClientReportSpacing = 4ms;
-// A client sends a report again for less than this time.
-constexpr size_t kRecentReportCount = timeouts::kLongCallTimeout / kClientReportSpacing;
 constexpr size_t kMaxSmallDeltaSize = 16 * kKiB;
 constexpr int kMaxEventsPerCall = 16;
 constexpr size_t kMaxEventLength = kKiB;
-
-uint64_t count_errors(const proto::ClientStatistics& statistics) {
-  return statistics.reads().error_count() + statistics.writes().error_count() + statistics.syncs().error_count();
-}
 
 std::set<ServerId> list_missing_voters(const ClusterMap& map, const std::vector<RaftGroupId>& raft_groups) {
   std::set<ServerId> servers;
@@ -451,8 +442,7 @@ Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::
                                                       metadata.groups_without_quorum.end());
   const std::set<ServerId> missing_voters = list_missing_voters(state_.get_map(), metadata.groups_without_quorum);
   status.mutable_missing_voter_servers()->Assign(missing_voters.begin(), missing_voters.end());
-  status.set_client_error_count(count_errors(client_statistics_));
-  if (last_client_error_time_) status.set_last_client_error_age_ms((get_time() - *last_client_error_time_) / 1ms);
+  add_monitoring_fields(status);
   status.set_is_garbage_collection_off(is_garbage_collection_off(state_.get_map()));
   status.set_deletion_suspension(witness_poller_.describe_suspension());
   status.set_is_metadata_fully_replicated(metadata.is_fully_replicated());
@@ -482,27 +472,6 @@ Leader::Answer<proto::RecordEvents> Leader::handle(proto::RecordEvents::Request 
   });
   co_await wait_for_next_round();
   co_return proto::RecordEvents::Response();
-}
-
-Leader::Answer<proto::ReportClientStatistics> Leader::handle(proto::ReportClientStatistics::Request request) {
-  if (request.report_id() == 0 || std::ranges::count(recent_report_ids_, request.report_id()) == 0) {
-    add_statistics(client_statistics_, request.statistics());
-    recent_report_ids_.push_back(request.report_id());
-    if (recent_report_ids_.size() > kRecentReportCount) recent_report_ids_.pop_front();
-  }
-  if (count_errors(request.statistics()) > 0) last_client_error_time_ = get_time();
-  for (const DriveId drive : request.slow_drive_ids()) controller_.observe_slow_drive(drive);
-  const TimePoint now = get_time();
-  statistics_budget_time_ = std::max(statistics_budget_time_, now) + kClientReportSpacing;
-  proto::ReportClientStatistics::Response response;
-  response.set_delay_us((statistics_budget_time_ - now) / 1us);
-  co_return response;
-}
-
-Leader::Answer<proto::GetClientStatistics> Leader::handle(proto::GetClientStatistics::Request /*request*/) {
-  proto::GetClientStatistics::Response response;
-  *response.mutable_statistics() = client_statistics_;
-  co_return response;
 }
 
 }  // namespace dcfs::manager

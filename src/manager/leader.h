@@ -9,6 +9,7 @@
 #include "manager/audit/empty_group_auditor.h"
 #include "manager/audit/missing_stripe_auditor.h"
 #include "manager/audit/stripe_auditor.h"
+#include "manager/clients/client_registry.h"
 #include "manager/controller.h"
 #include "manager/membership/witness_poller.h"
 #include "manager/rebuild/task_dispatcher.h"
@@ -48,6 +49,11 @@ class Leader {
   Answer<proto::RecordEvents> handle(proto::RecordEvents::Request request);
   Answer<proto::ReportClientStatistics> handle(proto::ReportClientStatistics::Request request);
   Answer<proto::GetClientStatistics> handle(proto::GetClientStatistics::Request request);
+  Answer<proto::ListClients> handle(proto::ListClients::Request request);
+  Answer<proto::GetBusiestClients> handle(proto::GetBusiestClients::Request request);
+  Answer<proto::RecordEviction> handle(proto::RecordEviction::Request request);
+  Answer<proto::ReportLostWriters> handle(proto::ReportLostWriters::Request request);
+  Answer<proto::RecordBackup> handle(proto::RecordBackup::Request request);
   // In upgrade_handlers.cpp.
   Answer<proto::FinalizeUpgrade> handle(proto::FinalizeUpgrade::Request request);
   // In recovery_handlers.cpp.
@@ -79,6 +85,8 @@ class Leader {
   TimePoint get_report_deadline() const;
   // Returns false if `deadline` passes first.
   Task<bool> wait_until(std::function<bool()> predicate, TimePoint deadline);
+  void add_monitoring_fields(proto::GetClusterStatus::Response& status) const;
+  Task<> record_lost_writers(size_t client_count, std::string description);
 
   ClusterClient& cluster_;
   Replica& replica_;
@@ -91,7 +99,7 @@ class Leader {
   proto::ClientStatistics client_statistics_;
   std::deque<uint64_t> recent_report_ids_;
   std::optional<TimePoint> last_client_error_time_;
-  TimePoint statistics_budget_time_ = TimePoint::min();
+  ClientRegistry clients_{get_time()};
   TimePoint planning_deadline_ = TimePoint::max();  // The control loop plans again by then.
   TimePoint confirmation_time_ = TimePoint::min();
   std::optional<Future<Status>> pending_confirmation_;

@@ -68,6 +68,11 @@ ManagerService::ManagerService(ClusterClient& cluster) : cluster_(cluster), serv
   add_leader_method<proto::ListEvents>(Role::kClient);
   add_leader_method<proto::ReportClientStatistics>(Role::kClient);
   add_leader_method<proto::GetClientStatistics>(Role::kClient);
+  add_leader_method<proto::ListClients>(Role::kClient);
+  add_leader_method<proto::GetBusiestClients>(Role::kClient);
+  add_leader_method<proto::ReportLostWriters>(Role::kServer);
+  add_leader_method<proto::RecordEviction>(Role::kAdministrator);
+  add_leader_method<proto::RecordBackup>(Role::kAdministrator);
   add_leader_method<proto::InitializeCluster>(Role::kAdministrator);
   add_leader_method<proto::SetSetting>(Role::kAdministrator);
   add_leader_method<proto::FinalizeUpgrade>(Role::kAdministrator);

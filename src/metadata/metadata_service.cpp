@@ -7,6 +7,7 @@
 #include "metadata/leader/background/maintenance.h"
 #include "metadata/leader/call_confirmation.h"
 #include "metadata/leader/client_levels.h"
+#include "metadata/leader/handlers/client_handlers.h"
 #include "metadata/leader/handlers/coordinator.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/handlers/participant.h"
@@ -165,6 +166,7 @@ class MetadataService::Dispatcher {
     add_methods<SetQuotaShares>(Role::kServer);
     add_methods<ListStripes, ListDanglingExtents, RecountShard, RepairNamespace, EndNamespaceRepair, PurgeUnlinkedInode,
                 ProtectBackup, ReleaseBackupPins>(Role::kAdministrator);
+    add_methods<InspectClient, EvictClient>(Role::kAdministrator);
     add_methods<ResolveStripes, CountStripes, InspectInode, PrepareTransaction, FinishTransaction, GetTransactionState>(
         Role::kServer);
   }

@@ -6,6 +6,7 @@
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
+#include "cluster/backup_time.h"
 #include "cluster/client_statistics.h"
 #include "runtime/async/traffic_class.h"
 
@@ -57,6 +58,13 @@ void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& status) {
                     status.is_metadata_fully_replicated());
   metrics.add_gauge("garbage_collection_off", "1 from a metadata recovery until fsck has run.",
                     status.is_garbage_collection_off());
+  if (decode_feature_level(status.feature_level()).has_feature(features::kBackupTime)) {
+    metrics.add_gauge("backup_age_seconds", "The age of the last metadata backup. +Inf without one.",
+                      status.has_backup_age_ms() ? to_seconds(status.backup_age_ms() * 1ms)
+                                                 : std::numeric_limits<double>::infinity());
+  }
+  metrics.add_counter("lost_writers_total", "Clients that crashed or stopped responding with write leases.",
+                      status.lost_writer_count());
   metrics.add_gauge("raw_capacity_bytes", "The capacity of the drives.", status.raw_bytes());
   metrics.add_gauge("raw_used_bytes", "The space that pieces occupy, with parity.", status.used_raw_bytes());
   metrics.add_gauge("raw_pinned_bytes", "The part of that space that only the latest metadata backup needs.",
@@ -147,6 +155,18 @@ void add_client_metrics(MetricSet& metrics, const proto::ClientStatistics& clien
                                   labels);
     metrics.add_counter("client_errors_total", "Requests that failed.", statistics->error_count(), labels);
   }
+  for (uint32_t index = 0; index < kMetadataOperations.size(); ++index) {
+    const auto entry = clients.metadata_calls().find(index);
+    const auto& calls =
+        entry == clients.metadata_calls().end() ? proto::OperationStatistics::default_instance() : entry->second;
+    const Labels labels = {{"operation", std::string(kMetadataOperations[index].label)}};
+    metrics.add_latency_histogram("metadata_latency_seconds", "The latency of clients' calls to metadata shards.",
+                                  calls, labels);
+    metrics.add_counter("metadata_operations_total", "Clients' calls to metadata shards.", count_operations(calls),
+                        labels);
+    metrics.add_counter("metadata_timeouts_total", "Those of the calls that got no answer.", calls.error_count(),
+                        labels);
+  }
   metrics.add_counter("client_read_bytes_total", "Returned to programs.", clients.reads().transferred_bytes());
   metrics.add_counter("client_written_bytes_total", "Accepted from programs.", clients.writes().transferred_bytes());
 }
@@ -166,6 +186,9 @@ std::string format_metrics(const Poller& poller) {
       if (server.record().mode() != proto::REMOVED) add_server_metrics(metrics, server);
     }
     add_client_metrics(metrics, observation.clients);
+    if (observation.busiest_clients.has_total())
+      metrics.add_gauge("clients", "The connected mounts and library clients.",
+                        observation.busiest_clients.client_count());
   }
   return metrics.format();
 }

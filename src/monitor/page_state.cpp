@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/clients/client_report.h"
 #include "admin/fault_list.h"
 
 namespace dcfs::monitor {
@@ -10,6 +11,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int kMaxEventCount = 20;
+constexpr size_t kMaxRowCount = 10;
 
 template <typename T>
 Json convert_optional(const std::optional<T>& value) {
@@ -53,6 +55,21 @@ Json convert_server(const proto::GetClusterStatus::Server& server, double fill_l
           {"usable_bytes", fill_limit * capacity_bytes}};
 }
 
+Json list_largest_volumes(const proto::ListVolumes::Response& list) {
+  Json volumes = Json::array();
+  for (const auto& volume : list.volumes()) {
+    volumes.push_back({{"name", volume.record().id() == 0 ? "/" : volume.record().name()},
+                       {"bytes", volume.usage().file_bytes()},
+                       {"byte_limit", volume.record().settings().byte_limit()},
+                       {"inodes", volume.usage().inode_count()},
+                       {"inode_limit", volume.record().settings().inode_limit()}});
+  }
+  auto& rows = volumes.get_ref<Json::array_t&>();
+  std::ranges::sort(rows, std::greater(), [](const Json& volume) { return volume.at("bytes").get<uint64_t>(); });
+  rows.resize(std::min(rows.size(), kMaxRowCount));
+  return volumes;
+}
+
 Json convert_observation(const Observation& observation) {
   const ClusterStatus& status = observation.status;
   Json servers = Json::array();
@@ -81,6 +98,10 @@ Json convert_observation(const Observation& observation) {
       {"usable_bytes", status.usable_bytes()},
       {"available_bytes", status.available_bytes()},
       {"is_full", status.is_full()},
+      {"backup", describe_backup(status)},
+      {"busiest",
+       convert_ranking_to_json(observation.busiest_clients, observation.volumes, LoadOrder::kShare, kMaxRowCount)},
+      {"volumes", list_largest_volumes(observation.volumes)},
       {"servers", servers},
       {"events", events}};
 }

@@ -74,6 +74,9 @@ Task<Result<std::shared_ptr<const Observation>>> Poller::observe_cluster() {
   observation.wall_time = std::chrono::floor<std::chrono::milliseconds>(Duration(client_.get_loop().get_wall_time()));
   DCFS_CO_ASSIGN_OR_RETURN(observation.status, co_await query_manager<proto::GetClusterStatus>(cluster));
   DCFS_CO_ASSIGN_OR_RETURN(observation.events, co_await query_manager<proto::ListEvents>(cluster));
+  // The manager of an earlier release lacks this method.
+  const auto ranking = co_await cluster.call_leader<proto::GetBusiestClients>(kManagerRaftGroup, {}, kPollInterval);
+  if (ranking.is_ok()) observation.busiest_clients = *ranking;
   const auto capacity = co_await cluster.call_leader<proto::GetCapacity>(kManagerRaftGroup, {}, kPollInterval);
   if (capacity.is_ok()) observation.capacity = *capacity;
   const auto volumes = co_await list_volumes(cluster, kPollInterval);

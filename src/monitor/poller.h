@@ -19,6 +19,7 @@ struct Observation {
   ClusterStatus status;
   std::optional<proto::GetCapacity::Response> capacity;  // Unset while the leader lacks the drives' reports.
   proto::ClientStatistics clients;
+  proto::GetBusiestClients::Response busiest_clients;
   proto::ListEvents::Response events;
   proto::ListVolumes::Response volumes;  // Empty while the root's shard does not answer.
 };

@@ -8,8 +8,10 @@
 #include "admin/recovery/backup_file.h"
 #include "admin/recovery/recovery_check.h"
 #include "admin/recovery/remote_export.h"
+#include "cluster/backup_time.h"
 #include "cluster/generation.h"
 #include "common/timeouts.h"
+#include "proto/monitoring.pb.h"
 
 namespace dcfs::recovery {
 namespace {
@@ -104,6 +106,7 @@ Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId c
       request.set_backup_log_index(get_log_index(exports, shard));
     });
   };
+  const TimePoint snapshot_time = get_time();
   DCFS_CO_ASSIGN_OR_RETURN(const auto exports, co_await open_consistent_exports(cluster, protect_stripes));
   TaskScope renewals;
   renewals.spawn(keep_exports_open(exports));
@@ -117,6 +120,11 @@ Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId c
       });
   DCFS_CO_RETURN_IF_ERROR(released.add_context("the backup is complete, but the previous one still pins stripes"));
   DCFS_CO_RETURN_IF_ERROR(co_await check_pins_remain(cluster, exports));
+  if (!decode_feature_level(status.feature_level()).has_feature(features::kBackupTime)) co_return summary;
+  proto::RecordBackup::Request record;
+  record.set_age_ms((get_time() - snapshot_time) / 1ms);
+  const auto recorded = co_await cluster.call_leader<proto::RecordBackup>(kManagerRaftGroup, record, kShardTimeout);
+  DCFS_CO_RETURN_IF_ERROR(recorded.get_status().add_context("the backup is complete, but the status may not show it"));
   co_return summary;
 }
 

@@ -1,5 +1,7 @@
 #include "admin/recovery/recovery.h"
 
+#include <fmt/chrono.h>
+
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -107,16 +109,41 @@ class Recovery {
                       is_garbage_collection_off(survey_.get_map()) ? "; `dcfs fsck` is the next step" : "");
   }
 
-  // The manager may not know a shard's new replicas yet, so this asks the leaders that the survey has found.
+  // The manager may not know a shard's new replicas yet, so this asks the leader that the survey has found.
+  Task<Result<proto::GetShardStatistics::Response>> fetch_statistics(RaftGroupId id) {
+    proto::GetShardStatistics::Request request;
+    request.mutable_header()->set_shard_id(get_shard_of_raft_group(id));
+    return cluster_.get_endpoint().call<proto::GetShardStatistics>(describe_leader(id).leader_address(), request,
+                                                                   {timeouts::kLongCallTimeout});
+  }
+
+  // For a dry run on a cluster that needs no recovery.
+  Task<Status> report_backup_usability() {
+    DCFS_CO_ASSIGN_OR_RETURN(const BackupLineage lineage, read_lineage(backup_));
+    if (lineage.id && !get_lineage(survey_.get_map()).descends_from(*lineage.id))
+      co_return Status(ErrorCode::kInvalidArgument, "the backup is intact, but is of another `dcfs init` or copy");
+    for (RaftGroupId id = get_raft_group_of_shard(0); id < group_count_; ++id) {
+      const proto::LogPosition* position = backup_->find_position(id);
+      if (position == nullptr)
+        co_return make_error(ErrorCode::kStaleVersion, "the backup is intact, but lacks {}", describe_raft_group(id));
+      DCFS_CO_ASSIGN_OR_RETURN(const auto statistics, co_await fetch_statistics(id));
+      if (statistics.released_log_index() > position->index()) {
+        co_return Status(ErrorCode::kStaleVersion,
+                         "the backup is intact, but a newer backup or release-backup has released its stripes, so a "
+                         "restore would lose the files that were compacted since");
+      }
+    }
+    options_.report(fmt::format("The backup of {:%F %T} UTC is usable: it is intact, and the latest of this cluster.",
+                                fmt::gmtime(backup_->get_header().wall_time_ns() * 1ns / 1s)));
+    options_.report("It is not needed now: " + make_refusal().get_message() + ".");
+    co_return Status();
+  }
+
   Task<Status> report_unfinished_recovery() {
     bool is_unfinished = false;
     for (RaftGroupId id = get_raft_group_of_shard(0); id < group_count_; ++id) {
       if (survey_.get_generation(id).first_term() == 0) continue;
-      proto::GetShardStatistics::Request request;
-      request.mutable_header()->set_shard_id(get_shard_of_raft_group(id));
-      DCFS_CO_ASSIGN_OR_RETURN(const auto statistics,
-                               co_await cluster_.get_endpoint().call<proto::GetShardStatistics>(
-                                   describe_leader(id).leader_address(), request, {timeouts::kLongCallTimeout}));
+      DCFS_CO_ASSIGN_OR_RETURN(const auto statistics, co_await fetch_statistics(id));
       if (!statistics.awaits_repair()) continue;
       is_unfinished = true;
       options_.report(fmt::format("Completing the interrupted recovery of {}, which serves no client until then.",
@@ -124,7 +151,9 @@ class Recovery {
     }
     if (is_unfinished) co_return Status();
     DCFS_CO_ASSIGN_OR_RETURN(const bool has_fence, co_await lift_abandoned_fence());
-    co_return has_fence ? Status() : make_refusal();
+    if (has_fence) co_return Status();
+    if (backup_ == nullptr) co_return make_refusal();
+    co_return co_await report_backup_usability();
   }
 
   // The fence's recovery has lost its locks, and publish_generations() has published every replica that it started on

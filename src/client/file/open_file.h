@@ -72,6 +72,7 @@ struct OpenFile {
   WriteLeases leases;
   WritePipeline pipeline;
   RangeLocks range_locks;
+  std::optional<uint64_t> reported_volume_id;  // For statistics. Unset until attributes have shown it.
 };
 
 struct Handle : HandleState {

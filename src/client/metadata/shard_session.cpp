@@ -176,6 +176,7 @@ Task<> ShardSession::open_session() {
   proto::OpenSession::Request request;
   *request.mutable_header() = make_header();
   request.set_max_feature_level(kMaxFeatureLevel.number);
+  request.set_client_id(observer_.get_client_id());
   request.set_host_name(context_.host_name);
   if (lineage_id_) request.set_lineage_id(*lineage_id_);
   while (request.opening_id() == 0) request.set_opening_id(get_random()());
@@ -209,6 +210,7 @@ Task<> ShardSession::renew_session() {
   proto::RenewSession::Request request;
   *request.mutable_header() = make_header();
   request.set_max_feature_level(kMaxFeatureLevel.number);
+  request.set_client_id(observer_.get_client_id());
   request.set_acknowledged_term(acknowledged_term_);
   TimePoint last_use_time = get_time();
   Duration idle_timeout = kMaxIdleTime;

@@ -44,6 +44,10 @@ class SessionObserver {
   // False if a revocation could cost the client nothing.
   virtual bool has_locks_or_writers(ShardId /*shard*/) const { return true; }
   virtual bool watches_sizes() const { return false; }
+  // For the statistics of each query and mutation. `subject` is an inode of the response, or null.
+  virtual void record_call(std::string_view /*method_name*/, Duration /*latency*/, bool /*is_unanswered*/,
+                           const proto::Attributes* /*subject*/) {}
+  virtual uint64_t get_client_id() const { return 0; }
   // Sets `executed_inode_ids` and `page_invalidation_seconds`.
   virtual void describe_kernel_state(ShardId /*shard*/, proto::RenewSession::Request& /*renewal*/) {}
   // Increases while the client's writes to the drives advance.
@@ -140,6 +144,7 @@ class ShardSession {
       *request.mutable_header() = make_header();
       if (is_valid()) request.mutable_header()->set_lease_term(term_);
       auto response = co_await call_with_retries<Method>(request, limit);
+      record_call<Method>(limit.start_time, response);
       if (is_outcome_unknown(response.get_code())) co_return record_timeout(response.get_status());
       if (response.get_code() != ErrorCode::kSessionClosed) co_return response;
     }
@@ -159,6 +164,7 @@ class ShardSession {
     proto::RequestHeader& header = *pending.request.mutable_header();
     if (kChangesState<Method> && timeout != kNoTimeout) pending_requests_.set_deadline(header, std::move(guard));
     auto response = co_await call_with_retries<Method>(pending.request, limit);
+    record_call<Method>(limit.start_time, response);
     if (is_outcome_unknown(response.get_code())) {
       co_await withdraw_request(header);
       co_return record_timeout(response.get_status());
@@ -253,6 +259,24 @@ class ShardSession {
   }
 
   template <typename Method>
+  void record_call(TimePoint start_time, const Result<typename Method::Response>& response) {
+    observer_.record_call(get_method_descriptor<Method>().name, get_time() - start_time,
+                          is_outcome_unknown(response.get_code()),
+                          response.is_ok() ? find_subject(*response) : nullptr);
+  }
+
+  static const proto::Attributes* find_subject(const auto& response) {
+    if constexpr (requires { response.directory().attributes(); }) {
+      return &response.directory().attributes();
+    } else if constexpr (requires { response.inode().attributes(); }) {
+      return &response.inode().attributes();
+    } else if constexpr (requires { response.changes(); }) {
+      if (!response.changes().inodes().empty()) return &response.changes().inodes(0);
+    }
+    return nullptr;
+  }
+
+  template <typename Method>
   Task<> resolve_mutation(typename Method::Request request) {
     const Pin pin = pin_session();
     std::ignore = co_await call_with_retries<Method>(request, {get_time(), kNoTimeout});
@@ -319,7 +343,7 @@ class ShardSession {
   bool is_pausing_ = false;
   bool is_pause_announced_ = false;  // By the last answered renewal.
   Status last_error_;
-  Status refusal_;  // By a shard of another lineage. It is final.
+  Status refusal_;  // By a shard of another lineage, or after an eviction. It is final.
   bool is_other_shard_unreachable_ = false;
   bool is_closed_ = false;
   bool is_requested_ = false;  // Someone has waited for the next incarnation.

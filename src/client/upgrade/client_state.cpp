@@ -1,5 +1,6 @@
 #include "client/upgrade/client_state.h"
 
+#include "client/monitoring/statistics_recorder.h"
 #include "client/upgrade/restart_log.h"
 #include "client/upgrade/state_archive.h"
 #include "common/inode_number.h"
@@ -266,7 +267,9 @@ class StateSerializer : public StateArchive<StateSerializer> {
             make_error(ErrorCode::kIoError, "inode {} lost writes or a lock before the mount's restart",
                        to_inode_number(file->inode));
       }
-      if (saved.has_uncommitted_writes) record_crash_loss(*file);
+      if (!saved.has_uncommitted_writes) continue;
+      record_crash_loss(*file);
+      tables_.statistics.record_crash_loss();
     }
   }
 

@@ -15,10 +15,13 @@ inline constexpr Feature kOutdatedSizeAnnouncement{4};
 // The implementation of the methods of FileSystem for upgrades and restarts.
 namespace dcfs::client {
 
+class StatisticsRecorder;
+
 struct ClientTables {
   SessionTable& sessions;
   LockTable& locks;
   OpenFileTable& files;
+  StatisticsRecorder& statistics;
 };
 
 Status check_client_quiescent(const ClientTables& tables);

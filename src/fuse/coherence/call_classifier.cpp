@@ -51,7 +51,8 @@ constexpr auto kTruncatingCallNumbers = std::to_array<int64_t>({
 #endif
 });
 
-// The most pages that a request may take, which is one more than its bytes fill (channel.cpp).
+// The most pages that a request may take: one more than its bytes fill (channel.cpp). With pages above 4 KiB, it is a
+// lower bound.
 uint64_t get_page_limit(uint64_t max_length) { return max_length / getpagesize() + 1; }
 
 // What a call has left after one of its requests.

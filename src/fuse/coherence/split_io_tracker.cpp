@@ -242,7 +242,7 @@ Task<Result<uint64_t>> SplitIoTracker::write(FileHandle handle, uint64_t offset,
   }
   const Result<uint64_t> result =
       co_await write_request(key, *in_flight_request, std::move(data), call, options, std::move(caller));
-  file_system_.record_write(start_time, length, result.get_status());
+  file_system_.record_write(inode, start_time, length, result.get_status());
   if (!result.is_ok()) record_failed_part(*in_flight_request, call, result.get_status());
   co_return result;
 }

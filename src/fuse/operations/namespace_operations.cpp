@@ -358,7 +358,7 @@ proto::Rename::Request NamespaceOperations::make_rename(const DirectoryNodes::Lo
 
 Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directory, std::string source_name,
                                          NodeId target_directory, std::string target_name, unsigned flags) {
-  if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) {
+  if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE | RENAME_WHITEOUT)) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
   }
   const DirectoryNodes::Location source{source_directory, source_name};
@@ -366,6 +366,10 @@ Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directo
   proto::Rename::Request rename = make_rename(source, target);
   rename.set_no_replace(flags & RENAME_NOREPLACE);
   rename.set_exchange(flags & RENAME_EXCHANGE);
+  if (flags & RENAME_WHITEOUT) {
+    rename.mutable_whiteout()->set_user_id(request.get_caller().uid);
+    rename.mutable_whiteout()->set_group_id(request.get_caller().gid);
+  }
   std::shared_ptr<void> removal;
   if (!rename.exchange()) {
     DCFS_CO_ASSIGN_OR_RETURN(removal, co_await link_removals_.begin_removal(request.get_caller().pid));

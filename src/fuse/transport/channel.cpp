@@ -35,11 +35,12 @@ constexpr size_t kRequestOffset = kBlockSize - sizeof(fuse_in_header) - sizeof(f
 // A payload keeps its whole receive buffer alive, so one that leaves more than this unused is copied.
 constexpr size_t kMaxUnusedBufferBytes = 128 * kKiB;
 
-// Returns the most pages that a request may pin: those of 1 MiB at any alignment, if the kernel allows that many.
+// Returns the most pages that a request may pin: those of 1 MiB at any alignment, if the kernel allows that many. Each
+// vector of a call takes a page, so larger pages do not lower the count.
 uint32_t choose_max_page_count() {
   uint32_t limit = 0;
   if (!(std::ifstream("/proc/sys/fs/fuse/max_pages_limit") >> limit)) limit = kDefaultPageLimit;
-  return std::clamp<uint32_t>(limit, 2, kMiB / getpagesize() + 1);
+  return std::clamp<uint32_t>(limit, 2, kMiB / kBlockSize + 1);
 }
 
 // Like writev(2). The first segment is the header.
@@ -69,7 +70,7 @@ Channel::Channel(void* context, uint32_t max_page_count)
     : mount_namespace_(pin_mount_namespace()),
       context_(context),
       max_page_count_(max_page_count),
-      max_io_size_((max_page_count_ - 1) * getpagesize()) {}
+      max_io_size_(std::min<uint32_t>((max_page_count_ - 1) * getpagesize(), kMiB)) {}
 
 Channel::~Channel() {
   if (session_ == nullptr) return;

@@ -57,7 +57,7 @@ Leadership::Leadership(Replica& replica, ClusterClient& cluster, const LateSessi
     if (record.has_exposed_inodes()) exposed_inodes[get_key_id(key, 0)] = record.exposed_inodes();
   });
   for (const Table table : {Table::kShard, Table::kWriteLeases, Table::kRevocations, Table::kOrphans, Table::kDiscards,
-                            Table::kStripeRanges, Table::kUsage, Table::kVolumes}) {
+                            Table::kStripeRanges, Table::kUsage, Table::kVolumes, Table::kEvictedClients}) {
     scan_prefix(get_state(), make_key(table),
                 [&](std::string_view key, std::string_view value) { mirror_write(key, value); });
   }
@@ -108,6 +108,9 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
         size_watches.remove_all(id);
         sessions.remove(id);
       }
+      break;
+    case Table::kEvictedClients:
+      evicted_client_ids.insert(id);
       break;
     case Table::kWriteLeases:
       write_leases.set_leases(id, get_key_id(key, 1), parse_record<proto::WriteLeaseList>(value.value_or("")));

@@ -115,6 +115,7 @@ struct Leadership {
 
   // By the client's host name. They are not in the manager's events yet.
   std::map<std::string, std::vector<RevocationKey>> unreported_revocations;
+  std::set<uint64_t> evicted_client_ids;
 
   std::set<Order> running_transactions;                    // Those that this shard coordinates.
   std::map<uint64_t, std::vector<Claim>> prepared_claims;  // By prepare index.

@@ -1,10 +1,14 @@
 #include "metadata/leader/revocation.h"
 
+#include <ranges>
+
+#include "cluster/client_identity.h"
 #include "common/inode_number.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "metadata/leader/handlers/namespace_plan.h"
 #include "proto/manager.pb.h"
+#include "proto/monitoring.pb.h"
 
 namespace dcfs::metadata {
 namespace {
@@ -48,16 +52,9 @@ void start_revocation(Leadership& leadership, SessionId session_id, RevocationKe
 
 // Returns the inode id, and as much of the path as the inodes record.
 Task<std::string> describe_file(Leadership& leadership, InodeId file_id) {
-  std::string path;
-  InodeId inode_id = file_id;
-  for (size_t count = 0; inode_id != kRootInode && count < kMaxPathComponentCount; ++count) {
-    const auto found = co_await inspect_inode(leadership, inode_id, "");
-    if (!found.is_ok() || !found->inode().has_link()) break;
-    path.insert(0, '/' + found->inode().link().name());
-    inode_id = found->inode().link().directory_id();
-  }
+  const std::string path = co_await find_recorded_path(leadership, file_id);
   if (path.empty()) co_return fmt::format("inode {}", to_inode_number(file_id));
-  co_return fmt::format("{:?} (inode {})", inode_id == kRootInode ? path : "..." + path, to_inode_number(file_id));
+  co_return fmt::format("{:?} (inode {})", path, to_inode_number(file_id));
 }
 
 Task<> record_event(Leadership& leadership, std::string host_name, std::vector<RevocationKey> keys) {
@@ -78,6 +75,40 @@ Task<> record_event(Leadership& leadership, std::string host_name, std::vector<R
 }
 
 }  // namespace
+
+Task<std::string> find_recorded_path(Leadership& leadership, InodeId file_id) {
+  std::string path;
+  InodeId inode_id = file_id;
+  for (size_t count = 0; inode_id != kRootInode && count < kMaxPathComponentCount; ++count) {
+    const auto found = co_await inspect_inode(leadership, inode_id, "");
+    if (!found.is_ok() || !found->inode().has_link()) break;
+    path.insert(0, '/' + found->inode().link().name());
+    inode_id = found->inode().link().directory_id();
+  }
+  co_return inode_id == kRootInode || path.empty() ? path : "..." + path;
+}
+
+void report_lost_writers(Leadership& leadership, const std::vector<std::shared_ptr<Session>>& silent_sessions) {
+  proto::ReportLostWriters::Request request;
+  const auto is_write_lease = [](const RevocationKey& key) { return key.second == proto::Revocation::WRITE_LEASES; };
+  for (const std::shared_ptr<Session>& session : silent_sessions) {
+    if (session->is_dormant || leadership.evicted_client_ids.contains(session->client_id)) continue;
+    if (session->write_leased_file_count == 0 &&
+        std::ranges::none_of(std::views::keys(session->revocations), is_write_lease))
+      continue;
+    proto::ClientIdentity& client = *request.add_clients();
+    client.set_id(session->client_id);
+    client.set_host(session->host_name);
+  }
+  if (request.clients().empty() || !leadership.has_feature(features::kClientIdentities)) return;
+  leadership.scope.spawn([&leadership, request = std::move(request)]() -> Task<> {
+    const auto response = co_await leadership.cluster.call_leader<proto::ReportLostWriters>(
+        kManagerRaftGroup, request, timeouts::kNoProgressTimeout);
+    if (response.is_ok()) co_return;
+    DCFS_LOG_WARNING("shard {} cannot report {} silent clients with write leases: {}", leadership.shard_id,
+                     request.clients_size(), response.get_status().get_message());
+  });
+}
 
 TimePoint revoke_if_silent(Leadership& leadership, SessionId session_id, RevocationKey key) {
   if (const std::shared_ptr<Session> session = leadership.sessions.find(session_id)) {

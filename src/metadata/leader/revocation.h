@@ -14,5 +14,9 @@ void revoke_overdue_leases(Leadership& leadership);
 void close_absent_sessions(Leadership& leadership);
 // Records the revocations as events of the cluster. Never returns.
 Task<> report_revocations(Leadership& leadership);
+// Tells the manager which of the sessions that are about to become dormant may have had buffered writes.
+void report_lost_writers(Leadership& leadership, const std::vector<std::shared_ptr<Session>>& silent_sessions);
+// Returns as much of the path as the inodes record, after "..." if that is incomplete. It may be empty.
+Task<std::string> find_recorded_path(Leadership& leadership, InodeId file_id);
 
 }  // namespace dcfs::metadata

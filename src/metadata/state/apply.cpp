@@ -22,6 +22,7 @@ proto::SessionRecord make_session_record(const Command& command) {
   proto::SessionRecord session;
   session.set_host_name(command.host_name());
   session.set_opening_id(command.opening_id());
+  session.set_client_id(command.client_id());
   session.set_is_placeholder(command.placeholder_session_id() != 0);
   session.set_is_dormant(session.is_placeholder());
   return session;
@@ -72,6 +73,9 @@ Status apply_operation(Update& update, const Command& command) {
       break;
     case Command::kCloseSessionId:
       close_session(update, command.close_session_id());
+      break;
+    case Command::kEvictClientId:
+      update.put(make_key(Table::kEvictedClients, command.evict_client_id()), "");
       break;
     case Command::kSuspendSessions:
       for (int index = 0; index < command.suspend_sessions().ids_size(); ++index) {

@@ -31,6 +31,7 @@ enum class Table : char {
   kBackupPins = 'B',          // (log index, stripe) -> nothing. The stripes without live bytes.
   kCompactions = 'M',         // (inode) -> CompactionRecord
   kSessions = 'C',            // (session) -> SessionRecord
+  kEvictedClients = 'e',      // (client) -> nothing
   kOutcomes = 'D',            // (session, request) -> Outcome
   kWriteLeases = 'W',         // (session, inode) -> WriteLeaseList
   kRevocations = 'V',         // (session, inode, kind) -> Revocation

@@ -110,8 +110,40 @@ function createServerItem(server) {
 
 // Unchanged lists are left alone, so that text in them stays selected.
 function updateList(id, items) {
-  const list = createHtml("ul", { id }, ...items);
+  const list = createHtml(getElement(id).localName, { id }, ...items);
   if (!list.isEqualNode(getElement(id))) getElement(id).replaceChildren(...items);
+}
+
+const createRow = (tag, cells, attributes = {}) =>
+  createHtml("tr", attributes, ...cells.map((cell) => createHtml(tag, {}, cell)));
+
+function updateTable(id, headings, rows) {
+  updateList(id, rows.length === 0 ? [] : [createRow("th", headings), ...rows]);
+}
+
+function createClientRow(client) {
+  const job = client.job_id === null ? "" : `, job ${client.job_id}`;
+  return createRow("td", [
+    `${client.host}: ${client.mount_point ?? client.program}, pid ${client.pid}${job} (${client.id})`,
+    `${formatSize(client.read_bytes_per_second)}/s`,
+    `${formatSize(client.written_bytes_per_second)}/s`,
+    `${formatCount(Math.round(client.metadata_operations_per_second))}/s`,
+  ]);
+}
+
+// A limit of 0 means none.
+function createVolumeRow({ name, bytes, byte_limit, inodes, inode_limit }) {
+  const formatUsage = (format, used, limit) => format(used) + (limit ? ` of ${format(limit)}` : "");
+  const fill = Math.max(byte_limit && bytes / byte_limit, inode_limit && inodes / inode_limit);
+  const cells = [name, formatUsage(formatSize, bytes, byte_limit), formatUsage(formatCount, inodes, inode_limit)];
+  return createRow("td", cells, { class: fill >= 1 ? "critical" : fill > getElement("fill").low ? "degraded" : "" });
+}
+
+function showUsage({ busiest, volumes }) {
+  getElement("client-count").textContent = `${formatCount(busiest.client_count)} connected`;
+  updateTable("clients", ["Client", "Read", "Write", "Metadata"], busiest.clients.map(createClientRow));
+  getElement("no-volumes").hidden = volumes.length > 0;
+  updateTable("volumes", ["Volume", "Size", "Inodes"], volumes.map(createVolumeRow));
 }
 
 function showHealth(health, explanation, faults) {
@@ -132,6 +164,7 @@ function showCluster(cluster) {
   getElement("progress").hidden = cluster.rebuild_progress === null;
   getElement("progress").value = cluster.rebuild_progress ?? 0;
   getElement("metadata").textContent = `${cluster.is_metadata_fully_replicated ? "" : "not "}fully replicated`;
+  getElement("backup").textContent = `Backup: ${cluster.backup}`;
   getElement("capacity").textContent = cluster.capacity;
   const meter = getElement("fill");
   meter.hidden = cluster.usable_bytes === 0;
@@ -141,6 +174,7 @@ function showCluster(cluster) {
     getElement("health").className = "degraded";
     getElement("health").textContent = "healthy, but full";
   }
+  showUsage(cluster);
   updateList("servers", cluster.servers.map(createServerItem));
   const createEventItem = (event) =>
     createHtml("li", {}, createHtml("time", {}, new Date(event.time_ms).toLocaleString("sv")), event.description);

@@ -170,6 +170,7 @@ Task<> suspend_silent_sessions(Leadership& leadership) {
     if (sessions.size() == kMaxSuspendedSessionsPerCommand || inode_count >= kMaxExposedInodeCount) break;
   }
   if (sessions.empty()) co_return;
+  report_lost_writers(leadership, sessions);
   describe_other_sessions(leadership, *command.mutable_exposed_inodes(0));
   // After an error, either nothing was appended or this leadership is over.
   const bool is_applied = (co_await leadership.propose(std::move(command))).is_ok();

@@ -25,35 +25,6 @@ Status check_new_inode(const proto::CreateInode::Request& request) {
   return {};
 }
 
-proto::InodeRecord make_inode(const proto::CreateInode::Request& request, const proto::InodeRecord& parent) {
-  const bool inherits_group = (parent.attributes().mode() & S_ISGID) != 0;
-  uint32_t mode = request.mode() & (S_IFMT | ALLPERMS);
-  proto::InodeRecord inode;
-  *inode.mutable_link() = make_link_record(request.directory_id(), request.name());
-  proto::Attributes& attributes = *inode.mutable_attributes();
-  if (S_ISDIR(mode)) {
-    if (inherits_group) mode |= S_ISGID;
-    attributes.set_parent_id(request.directory_id());
-  } else if (S_ISLNK(mode)) {
-    attributes.set_symlink_target(request.symlink_target());
-    attributes.set_size(request.symlink_target().size());
-  } else if (S_ISCHR(mode) || S_ISBLK(mode)) {
-    attributes.set_device_number(request.device_number());
-  }
-  attributes.set_mode(mode);
-  attributes.set_volume_id(parent.attributes().volume_id());
-  attributes.set_user_id(request.user_id());
-  attributes.set_group_id(inherits_group ? parent.attributes().group_id() : request.group_id());
-  return inode;
-}
-
-proto::EntryRecord make_entry(InodeId inode_id, uint32_t mode) {
-  proto::EntryRecord entry;
-  entry.set_inode_id(inode_id);
-  entry.set_file_type(mode & S_IFMT);
-  return entry;
-}
-
 // Returns the directory, if `name` is valid and absent from it.
 Task<Result<proto::InodeRecord>> inspect_free_name(Leadership& leadership, InodeId directory_id, std::string name) {
   DCFS_CO_ASSIGN_OR_RETURN(auto found, co_await inspect_name(leadership, directory_id, std::move(name)));

@@ -25,6 +25,9 @@ struct NamespacePlan {
 };
 
 proto::LinkRecord make_link_record(InodeId directory_id, const std::string& name);
+// Returns the new inode of `request`, with what it inherits from the directory `parent`.
+proto::InodeRecord make_inode(const proto::CreateInode::Request& request, const proto::InodeRecord& parent);
+proto::EntryRecord make_entry(InodeId inode_id, uint32_t mode);
 
 Status check_name(const std::string& name);
 Status check_local_directory(const Leadership& leadership, InodeId directory_id);

@@ -43,6 +43,9 @@ Status check_target(const proto::Rename::Request& request, const proto::EntryRec
   if (request.no_replace() && request.exchange()) {
     return make_error(ErrorCode::kInvalidArgument, "no_replace and exchange are both set");
   }
+  if (request.has_whiteout() && request.exchange()) {
+    return make_error(ErrorCode::kInvalidArgument, "whiteout and exchange are both set");
+  }
   if (request.no_replace() && target.inode_id() != 0) {
     return make_error(ErrorCode::kAlreadyExists, "directory {} already has target_name", request.target_directory_id());
   }
@@ -50,6 +53,20 @@ Status check_target(const proto::Rename::Request& request, const proto::EntryRec
     return make_error(ErrorCode::kNotFound, "directory {} has no target_name", request.target_directory_id());
   }
   return {};
+}
+
+// Returns the entry that replaces the source. Its inode is on the source's shard, so both change in one command.
+Result<proto::EntryRecord> plan_whiteout(const Leadership& leadership, const proto::Rename::Request& request,
+                                         NamespacePlan& plan) {
+  proto::CreateInode::Request creation;
+  creation.set_directory_id(request.source_directory_id());
+  creation.set_name(request.source_name());
+  creation.set_mode(S_IFCHR);
+  creation.set_user_id(request.whiteout().user_id());
+  creation.set_group_id(request.whiteout().group_id());
+  DCFS_ASSIGN_OR_RETURN(const auto parent, read_directory(leadership.get_state(), creation.directory_id()));
+  *plan.changes[leadership.shard_id].mutable_new_inode() = make_inode(creation, parent);
+  return make_entry(0, S_IFCHR);
 }
 
 Task<Result<NamespacePlan>> plan_rename(Leadership& leadership, const proto::Rename::Request& request,
@@ -69,8 +86,12 @@ Task<Result<NamespacePlan>> plan_rename(Leadership& leadership, const proto::Ren
   plan.outcome.set_target_inode_id(source.inode_id());
   if (is_same_inode) co_return plan;
 
-  plan.add_set_entry(source_parent_id, request.source_name(), source.inode_id(),
-                     request.exchange() ? std::optional(target) : std::nullopt);
+  std::optional<proto::EntryRecord> replacement;
+  if (request.exchange()) replacement = target;
+  if (request.has_whiteout()) {
+    DCFS_CO_ASSIGN_OR_RETURN(replacement, plan_whiteout(leadership, request, plan));
+  }
+  plan.add_set_entry(source_parent_id, request.source_name(), source.inode_id(), replacement);
   plan.add_set_entry(target_parent_id, request.target_name(), target.inode_id(), source);
   DCFS_CO_RETURN_IF_ERROR(
       co_await plan_move(leadership, source, source_parent_id, target_parent_id, request.target_name(), plan));
@@ -122,7 +143,7 @@ Response<proto::Rename> handle_request(Leadership& leadership, const proto::Rena
   DCFS_CO_RETURN_IF_ERROR(co_await wait_for_target_shard(leadership, request));
   proto::Rename::Response response;
   *response.mutable_changes() = outcome.changes();
-  response.set_source_inode_id(outcome.source_inode_id());
+  response.set_source_inode_id(outcome.has_inode() ? outcome.inode().inode_id() : outcome.source_inode_id());
   response.set_target_inode_id(outcome.target_inode_id());
   co_return response;
 }

@@ -3,6 +3,7 @@
 #include "cluster/generation.h"
 #include "common/timeouts.h"
 #include "metadata/leader/client_levels.h"
+#include "metadata/leader/handlers/client_handlers.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/mutation.h"
 #include "metadata/leader/orphan_holders.h"
@@ -37,6 +38,7 @@ Task<Status> resume_late_session(Leadership& leadership, SessionId session_id, S
 // `receipt_time` precedes the confirmation of leadership, and so the start of any later leader's term.
 Task<Status> extend_session(Leadership& leadership, SessionId session_id, TimePoint receipt_time) {
   while (const std::shared_ptr<Session> session = leadership.sessions.find(session_id)) {
+    if (leadership.evicted_client_ids.contains(session->client_id)) break;
     if (session->is_recorded_as_late) {
       DCFS_CO_RETURN_IF_ERROR(co_await resume_late_session(leadership, session_id, *session));
     } else if (session->is_dormant || session->is_becoming_dormant) {
@@ -82,6 +84,7 @@ Task<Status> confirm_renewal(Leadership& leadership, const Session& session,
 }
 
 void record_client_state(Session& session, const proto::RenewSession::Request& request) {
+  if (session.client_id == 0) session.client_id = request.client_id();
   session.max_feature_level = decode_feature_level(request.max_feature_level());
   if (request.write_progress_count() > session.write_progress_count) {
     // The first count that a leader receives may be as old as the inherited stall.
@@ -118,6 +121,7 @@ Task<Result<SessionId>> create_session(Leadership& leadership, const proto::Open
   proto::ShardCommand command;
   command.set_open_session_id(session_id);
   command.set_opening_id(request.opening_id());
+  if (leadership.has_feature(features::kClientIdentities)) command.set_client_id(request.client_id());
   command.set_host_name(request.host_name().substr(0, kMaxHostNameLength));
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
   // Any other file that the client opens still has a link then.
@@ -163,6 +167,7 @@ bool is_log_stalled(const Leadership& leadership) {
 Response<proto::OpenSession> handle_request(Leadership& leadership, const proto::OpenSession::Request& request) {
   const TimePoint receipt_time = get_time();
   if (request.opening_id() == 0) co_return make_error(ErrorCode::kInvalidArgument, "opening_id is 0");
+  DCFS_CO_RETURN_IF_ERROR(check_not_evicted(leadership, request.client_id()));
   DCFS_CO_RETURN_IF_ERROR(check_client_level(leadership, decode_feature_level(request.max_feature_level())));
   if (const Lineage lineage = get_lineage(leadership.cluster.get_map());
       lineage.id != 0 && request.has_lineage_id() && !lineage.descends_from(request.lineage_id())) {

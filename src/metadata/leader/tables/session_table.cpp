@@ -66,6 +66,7 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
     session->id = session_id;
     session->host_name = record.host_name();
     session->opening_id = record.opening_id();
+    session->client_id = record.client_id();
     session->expiry = get_time() + kSessionTerm;
     session->last_renewal_time = session->last_write_progress_time = get_time();
   }

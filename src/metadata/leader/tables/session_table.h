@@ -57,6 +57,7 @@ struct Session {
   std::string host_name;
   FeatureLevel max_feature_level = kMaxFeatureLevel;  // As of its last renewal in this term.
   uint64_t opening_id = 0;
+  uint64_t client_id = 0;  // 0 if neither its record nor a renewal has named one.
   TimePoint expiry;
   TimePoint last_renewal_time;  // When the leader finished with a renewal.
   uint32_t running_renewal_count = 0;

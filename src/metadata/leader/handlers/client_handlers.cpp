@@ -1,0 +1,91 @@
+#include "metadata/leader/handlers/client_handlers.h"
+
+#include "metadata/leader/revocation.h"
+
+namespace dcfs::metadata {
+namespace {
+
+constexpr int kMaxFilesPerResponse = 256;
+
+Status check_client_id(const Leadership& leadership, ClientId client_id) {
+  if (client_id == 0) return {ErrorCode::kInvalidArgument, "client_id is 0"};
+  if (leadership.has_feature(features::kClientIdentities)) return {};
+  return make_error(ErrorCode::kUnavailable, "shard {} is below feature level {}", leadership.shard_id,
+                    features::kClientIdentities.level);
+}
+
+std::vector<std::shared_ptr<Session>> list_sessions(const Leadership& leadership, ClientId client_id) {
+  std::vector<std::shared_ptr<Session>> sessions;
+  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+    if (session->client_id == client_id) sessions.push_back(session);
+  }
+  return sessions;
+}
+
+// Until then, the client or its kernel can still use the session's leases and locks.
+TimePoint get_last_use_time(const Session& session) {
+  return session.expiry + std::max(session.page_invalidation_time, session.stored_page_invalidation_time);
+}
+
+Task<Status> close_expired_session(Leadership& leadership, Session& session) {
+  while (get_time() < get_last_use_time(session)) co_await sleep_until(get_last_use_time(session));
+  session.is_closing = true;
+  std::vector<InodeId> leased_inode_ids;
+  scan_prefix(leadership.get_state(), make_key(Table::kWriteLeases, session.id),
+              [&](std::string_view key, auto) { leased_inode_ids.push_back(get_key_id(key, 1)); });
+  proto::ShardCommand command;
+  command.set_close_session_id(session.id);
+  // Each command releases a limited number of locks and leases.
+  while (leadership.sessions.find(session.id)) DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(command));
+  for (const InodeId inode_id : leased_inode_ids) leadership.size_watches.announce_loss(inode_id);
+  co_return Status();
+}
+
+}  // namespace
+
+Status check_not_evicted(const Leadership& leadership, ClientId client_id) {
+  if (!leadership.evicted_client_ids.contains(client_id)) return {};
+  return make_error(ErrorCode::kInvalidArgument, "an administrator has evicted client {}: mount or connect again",
+                    format_client_id(client_id));
+}
+
+Response<proto::InspectClient> handle_request(Leadership& leadership, const proto::InspectClient::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(check_client_id(leadership, request.client_id()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
+  const auto sessions = list_sessions(leadership, request.client_id());
+  proto::InspectClient::Response response;
+  response.set_is_known(!sessions.empty() || leadership.evicted_client_ids.contains(request.client_id()));
+  if (!request.has_after_inode_id()) co_return response;
+  std::map<InodeId, proto::InspectClient::File> files;
+  for (const std::shared_ptr<Session>& session : sessions) {
+    for (const InodeId inode_id : session->open_inode_ids) files.try_emplace(inode_id);
+    scan_prefix(leadership.get_state(), make_key(Table::kWriteLeases, session->id),
+                [&](std::string_view key, auto) { files[get_key_id(key, 1)].set_has_write_lease(true); });
+    scan_prefix(leadership.get_state(), make_key(Table::kSessionLocks, session->id),
+                [&](std::string_view key, auto) { files[get_key_id(key, 1)].set_has_locks(true); });
+  }
+  for (auto entry = files.upper_bound(request.after_inode_id());
+       entry != files.end() && response.files_size() < kMaxFilesPerResponse; ++entry) {
+    proto::InspectClient::File& file = *response.add_files() = entry->second;
+    file.set_inode_id(entry->first);
+    file.set_path(co_await find_recorded_path(leadership, entry->first));
+  }
+  co_return response;
+}
+
+Response<proto::EvictClient> handle_request(Leadership& leadership, const proto::EvictClient::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(check_client_id(leadership, request.client_id()));
+  proto::ShardCommand command;
+  command.set_evict_client_id(request.client_id());
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+  // By its expiry, a session without a known client has either named it in a renewal or lost its leases.
+  TimePoint identification_time = get_time();
+  for (const auto& session : list_sessions(leadership, 0))
+    identification_time = std::max(identification_time, session->expiry);
+  co_await sleep_until(identification_time);
+  for (const auto& session : list_sessions(leadership, request.client_id()))
+    DCFS_CO_RETURN_IF_ERROR(co_await close_expired_session(leadership, *session));
+  co_return proto::EvictClient::Response();
+}
+
+}  // namespace dcfs::metadata
