@@ -24,6 +24,22 @@ listener accepted one connection per turn.
 On real processes, on a busy machine: after 185 idle seconds without DNS, a 32 MiB write took 80 ms, where it had blocked for 261 s.
 Through a 30 s partition of one server, 8 MiB writes with `fsync` took at most 302 ms, and after it at most 84 ms instead of 6.9 s.
 
+## The cost of a handshake
+
+The start of a job opens 48,000 connections to each server, which ran all of their handshakes on its serving threads.
+
+| Option | Verdict |
+| --- | --- |
+| OpenSSL's session tickets | They arrive after the connection has left TLS, and contain the client's certificate, which each server would parse again. Not built. |
+| One pre-shared key for each role | Any client could pose as a server to the others. |
+| A pre-shared key without X25519 | A stolen `server.pem` would decrypt all recorded traffic. |
+| **A pre-shared key for each process, which any server derives from its name, with X25519** | Chosen |
+
+`rpc_benchmark`, both ends together, three alternating runs on a busy machine: 2.5, 1.9 and 2.4 ms of CPU time with certificates, and 0.85, 1.19 and 1.08 ms with a ticket.
+
+A burst of accepted handshakes also moves to four threads of its own. The first version admitted four steps at a time to the executor's workers. A busy executor then completed only four steps in each turn,
+and `ABusyThreadRunsManyHandshakeStepsPerTurn` failed. The gain of these threads was not measured by itself.
+
 ## The rebuild worker
 
 It now replaces a source that `DriveProber` finds unresponsive, and a slow one within the budget for extra work. Without the second
