@@ -85,6 +85,16 @@ only 1.6 s at this size, and these runs do not show whether the excess of 2 to 3
 The virtual piece's pair has the highest bit of the layer index, so only it couples two rows. A degraded read that uses the first parity piece, as at 8+2, would fetch
 both rows from all eight sources. The planner therefore prefers piece 10. Measured in cells: 4.5 or 5 for a lost cell, and 8 or 9 for its row, in the second or the first half.
 
+`dcfs bench ride-through` with 24 servers of 128 MiB, links throttled to 12 MiB/s, two mounts and encryption, alternately with seeds 1 to 3, on 32 cores with a load average of 60:
+
+| Code | Rebuild seconds per lost GB | Busiest survivor over the mean | Reader p99, ms: healthy; rebuild |
+| --- | --- | --- | --- |
+| 8+2, Clay | 27.7, 27.0, 27.0 | 1.10 to 1.15 | 29 to 34; 51 to 58 |
+| 8+3, Clay | 25.9, 27.8, 29.2 | 1.11 to 1.17 | 28 to 38; 40 to 51 |
+| 8+3, Reed-Solomon | 53.0, 46.8, 50.4 | 1.06 to 1.11 | 32 to 37; 39 to 42 |
+
+On links, 8+3 takes 0.94 to 1.08 times as long as 8+2, against a goal of 1.15. It is unmeasured where cores are the limit. Half of its repair steps have a third output.
+
 ## Failures
 
 - The first two-loss case passed a delay of 0 s, which means no second loss, so it only repeated the first case: 1.10 to 1.15
