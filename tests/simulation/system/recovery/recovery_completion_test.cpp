@@ -77,7 +77,11 @@ TEST_F(InterruptedRestoreTest, EveryCommandReportsItUntilARerunEndsIt) {
   EXPECT_THAT(fixture.output, HasSubstr("interrupted recovery of metadata shard 1"));
 
   ASSERT_OK(fixture.restore());
-  EXPECT_EQ(fixture.run_recovery(options).get_code(), ErrorCode::kAlreadyExists);
+  fixture.output.clear();
+  ASSERT_OK(fixture.run_recovery(options));
+  EXPECT_THAT(fixture.output, HasSubstr("there is nothing to recover"));
+  EXPECT_THAT(fixture.output, testing::Not(HasSubstr("interrupted recovery")));
+  EXPECT_EQ(fixture.restore().get_code(), ErrorCode::kAlreadyExists);
   ASSERT_TRUE(fixture.cluster.wait_until_healthy());
   EXPECT_TRUE(fixture.run_fsck().is_clean());
   fixture.expected["/link"] = fixture.expected.at(path);
