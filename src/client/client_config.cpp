@@ -27,7 +27,7 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   if (values.contains("transfer_threads")) config.transfer_thread_count = values.get_integer("transfer_threads");
   if (config.transfer_thread_count > kMaxTransferThreadCount) {
     values.record_error("transfer_threads", make_error(ErrorCode::kInvalidArgument, "{} is above the maximum of {}",
-                                                       config.transfer_thread_count, kMaxTransferThreadCount));
+                                                       *config.transfer_thread_count, kMaxTransferThreadCount));
   }
   if (values.contains(kIoTimeoutName)) {
     const Result<Duration> extension = parse_io_timeout_extension(values.get_text(kIoTimeoutName));

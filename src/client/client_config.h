@@ -2,6 +2,7 @@
 
 #include <array>
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "client/file_system.h"
@@ -18,7 +19,8 @@ inline constexpr auto kClientConfigKeys = std::to_array<ConfigKey>({
     {.name = "memory_limit", .description = "Memory for buffered and cached data. Default 1GiB, at least 64MiB."},
     {.name = "io_timeout",
      .description = "How long a call waits during an outage before it fails. Default and minimum 30s, or unlimited."},
-    {.name = "transfer_threads", .description = "Threads for bulk network transfers. Default 3, at most 64."},
+    {.name = "transfer_threads",
+     .description = "The most threads for bulk network transfers, up to 64. Default half the cores, from 3 to 12."},
     {.name = "encrypt_piece_traffic",
      .description = "Whether file data is encrypted even if a server does not require it. Default false."},
 });
@@ -28,7 +30,7 @@ struct ClientConfig {
   std::filesystem::path credential;
   std::filesystem::path administrator_credential;  // May be empty.
   bool encrypt_piece_traffic = false;
-  uint32_t transfer_thread_count = 3;
+  std::optional<uint32_t> transfer_thread_count;
   FileSystemOptions file_system;
   std::string mount_point = {};  // For the list of clients. It is not read from the file.
 };

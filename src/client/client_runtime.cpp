@@ -1,5 +1,8 @@
 #include "client/client_runtime.h"
 
+#include <sched.h>
+#include <sys/resource.h>
+
 #include <algorithm>
 
 #include "client/monitoring/client_reporter.h"
@@ -20,6 +23,17 @@ Task<> keep_servers_connected(ClusterClient& cluster, std::vector<PeerConnector:
   const PeerConnector connector(cluster, types, get_random()() % server_count,
                                 [=](size_t) { return max_server_count; });
   co_await sleep_until(TimePoint::max());
+}
+
+uint32_t choose_max_transfer_thread_count() {
+  constexpr int kMinCount = 3;
+  constexpr int kMaxCount = 12;
+  cpu_set_t cores{};
+  rlimit address_space{};
+  // The stack and the heap of each thread take address space that the application may need.
+  if (getrlimit(RLIMIT_AS, &address_space) != 0 || address_space.rlim_cur != RLIM_INFINITY) return kMinCount;
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return kMaxCount;  // The host has more cores than the set.
+  return std::clamp(CPU_COUNT(&cores) / 2, kMinCount, kMaxCount);
 }
 
 }  // namespace
@@ -66,8 +80,9 @@ ClientRuntime::~ClientRuntime() {
 }
 
 void ClientRuntime::start_transfer_threads() {
-  if (config_.transfer_thread_count == 0) return;
-  transfer_threads_ = std::make_unique<EndpointPool>(config_.transfer_thread_count, *endpoint_, [this] {
+  const uint32_t max_thread_count = config_.transfer_thread_count.value_or(choose_max_transfer_thread_count());
+  if (max_thread_count == 0) return;
+  transfer_threads_ = std::make_unique<EndpointPool>(max_thread_count, *endpoint_, [this] {
     return create_tcp_transport(credential_, config_.encrypt_piece_traffic);
   });
 }
@@ -92,6 +107,7 @@ Status ClientRuntime::disconnect_file_system() {
 
 void ClientRuntime::set_pausing(bool is_pausing) {
   loop_.run_task([&]() -> Task<> {
+    if (transfer_threads_) transfer_threads_->set_may_grow(!is_pausing);
     if (file_system_) co_await file_system_->set_pausing(is_pausing);
   });
 }

@@ -161,7 +161,7 @@ Task<Status> RequestServer::receive_requests() {
     if (!size.is_ok()) co_return size.get_code() == ErrorCode::kNotFound ? Status() : size.get_status();
     batch_bytes += *size;
     if (*size > 0 && batch_bytes < kMaxBatchBytes && ++batch_request_count < kMaxBatchRequestCount) continue;
-    co_await (*size == 0 ? watcher.wait_readable() : yield_now());
+    co_await channel_->wait_for_request(watcher, *size);
     batch_bytes = batch_request_count = 0;
     // Meanwhile requests wait in the kernel, where a write's data stays in the application's own memory.
     co_await file_system_.wait_for_write_admission();

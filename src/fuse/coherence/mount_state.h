@@ -27,7 +27,9 @@ struct MountState {
         nested_mounts(file_system, nodes, file_locations, notifier, channel.get_mount_point()),
         truncations(file_system, channel, sizes),
         pages(file_system, channel, notifier, sizes, truncations, std::move(memory)),
-        split_io_tracker(file_system, [this](InodeId inode) { return notifier.try_wait_for_write_calls(inode); }) {}
+        split_io_tracker(
+            file_system, [this](InodeId inode) { return notifier.try_wait_for_write_calls(inode); },
+            [&channel] { return channel.is_delaying_requests(); }) {}
 
   // Count the kernel's references to a node: one for each reply with an entry. The second returns true if the kernel
   // has evicted a regular file.

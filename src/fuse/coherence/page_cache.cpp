@@ -2,6 +2,7 @@
 
 #include "common/timeouts.h"
 #include "fuse/transport/block_mount.h"
+#include "fuse/transport/notifications.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -104,7 +105,8 @@ Task<> PageCache::prepare_unversioned_reply(proto::Attributes& attributes) {
 
 Task<> PageCache::prepare_attribute_reply(InodeId inode) {
   if ((file_system_.has_writable_pages(inode) || sizes_.has_writer(inode)) && !sizes_.may_need_lowering(inode))
-    co_await notifier_.discard_attribute_replies(inode);
+    invalidate_attributes(channel_.get_descriptor(), inode);  // It cannot block while the request uses the inode.
+  co_return;
 }
 
 Task<> PageCache::shut_down() {

@@ -165,10 +165,17 @@ void SplitIoTracker::InFlightRequest::inherit_split(std::unique_ptr<Split> split
   if (split_->is_current && range_.end >= align_up(range_.begin, kBlockSize)) split_->range_lock.release();
 }
 
-SplitIoTracker::SplitIoTracker(FileSystem& file_system, LockRequester request_inode_lock)
-    : file_system_(file_system), request_inode_lock_(std::move(request_inode_lock)) {}
+SplitIoTracker::SplitIoTracker(FileSystem& file_system, LockRequester request_inode_lock,
+                               std::function<bool()> is_channel_delaying)
+    : file_system_(file_system),
+      request_inode_lock_(std::move(request_inode_lock)),
+      is_channel_delaying_(std::move(is_channel_delaying)) {}
 
 SplitIoTracker::~SplitIoTracker() = default;
+
+bool SplitIoTracker::is_delaying_requests() const {
+  return file_system_.is_delaying_requests() || (is_channel_delaying_ && is_channel_delaying_());
+}
 
 Task<Result<BufferChain>> SplitIoTracker::read(FileHandle handle, uint64_t offset, uint64_t length,
                                                CallContinuation call, InFlightRequest* in_flight_request) {
@@ -267,7 +274,7 @@ Task<> SplitIoTracker::erase_failed_part_after_call(std::pair<InodeId, uint64_t>
   do {
     co_await detector.wait_for_check();
     if (!failed_parts_.contains(caller) || failed_parts_.at(caller).request_id != request_id) co_return;
-  } while (!detector.check_call_ended(file_system_.is_delaying_requests()));
+  } while (!detector.check_call_ended(is_delaying_requests()));
   failed_parts_.erase(caller);
 }
 
@@ -302,7 +309,7 @@ Task<Result<Buffer>> SplitIoTracker::wait_for_next_part(FileHandle handle, InFli
   CallEndDetector detector(call, /*length=*/0);
   while (is_latest(in_flight_request)) {
     if (!co_await in_flight_request.next_arrived_.wait_until(get_time() + detector.get_check_delay()) &&
-        detector.check_call_ended(file_system_.is_delaying_requests()))
+        detector.check_call_ended(is_delaying_requests()))
       break;
   }
   if (in_flight_request.next_ != nullptr && in_flight_request.next_->offered_handle_ == handle)
@@ -476,7 +483,7 @@ void SplitIoTracker::store_split(const Key& key, std::unique_ptr<Split> split, I
 
 // The parts of an asynchronous write that has released the lock may still be in the mount, or in the kernel's queues.
 bool SplitIoTracker::is_blocked_by_exclusive_request(const Key& key, const CallContinuation& call) const {
-  return key.is_write && !call.has_max_length && !file_system_.is_delaying_requests() &&
+  return key.is_write && !call.has_max_length && !is_delaying_requests() &&
          !latest_arrivals_.contains({key.inode, key.thread_id}) &&
          std::any_of(exclusive_requests_.lower_bound({key.inode, 0}),
                      exclusive_requests_.lower_bound({key.inode + 1, 0}),
@@ -510,10 +517,9 @@ Task<> SplitIoTracker::erase_split_after_call(Key key, uint64_t request_id, Call
     is_blocked = co_await is_blocked_outside_call(key, call);
     if (const auto entry = splits_.find(key); entry == splits_.end() || entry->second->request_id != request_id)
       co_return;
-  } while (
-      !is_blocked_by_exclusive_request(key, call) &&
-      !detector.check_call_ended(
-          file_system_.is_delaying_requests() || pending_requests_.contains({key.inode, key.thread_id}), is_blocked));
+  } while (!is_blocked_by_exclusive_request(key, call) &&
+           !detector.check_call_ended(is_delaying_requests() || pending_requests_.contains({key.inode, key.thread_id}),
+                                      is_blocked));
   const std::unique_ptr<Split> split = std::move(splits_.extract(key).mapped());
   if (key.is_write && split->write->is_append() && detector.has_timed_out())
     stalled_appends_[key] = {split->request_range.end, split->offset};

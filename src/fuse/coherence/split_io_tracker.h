@@ -77,7 +77,9 @@ class SplitIoTracker {
   // the mount cannot do that.
   using LockRequester = std::function<Task<bool>(InodeId)>;
 
-  explicit SplitIoTracker(FileSystem& file_system, LockRequester request_inode_lock = nullptr);
+  // `is_channel_delaying` tells whether a request may be on its way from the kernel to the event loop.
+  explicit SplitIoTracker(FileSystem& file_system, LockRequester request_inode_lock = nullptr,
+                          std::function<bool()> is_channel_delaying = nullptr);
   // Ends all calls. Destroy it before FileSystem::disconnect(), which then commits their last bytes.
   ~SplitIoTracker();
 
@@ -168,8 +170,11 @@ class SplitIoTracker {
   // time.
   Status limit_contended_append(InodeId inode, Split& split);
 
+  bool is_delaying_requests() const;
+
   FileSystem& file_system_;
   const LockRequester request_inode_lock_;
+  std::function<bool()> is_channel_delaying_;
   ReadHeadLog read_heads_{file_system_.get_restart_log()};
   std::map<Key, StalledAppend> stalled_appends_;                              // Until the next write of that key.
   std::map<std::pair<InodeId, uint64_t>, InFlightRequest*> latest_arrivals_;  // By thread id, while in progress.

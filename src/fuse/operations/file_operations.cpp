@@ -18,7 +18,6 @@ namespace {
 
 // Bounds the race with other mounts that keep creating and removing one name.
 constexpr int kMaxCreateAttemptCount = 16;
-constexpr size_t kMinOffloadedReplySize = 256 * kKiB;
 constexpr FileHandle kNotifierHandle = 0;  // Of the descriptors of KernelNotifier, which transfer nothing.
 constexpr int kExecuteFlag = 040;          // The kernel's __FMODE_EXEC.
 
@@ -195,7 +194,10 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
     co_await delays.wait_for_delay_end(inode);
   }
   // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
-  if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {
+  // The checks of the kernel's size for a padded page are valid only until the next suspension.
+  const bool has_padding = reads_pages && end < transfer.get_end();
+  if (get_total_size(data) >= Channel::kMinOffloadedCopySize && !has_padding &&
+      (active_read_count_ > 1 || channel_.has_queued_requests())) {
     const auto pending_request = state_.split_io_tracker.record_pending_request(inode, transfer.thread_id);
     co_await channel_.reply_data_from_worker(request, data);
   } else {

@@ -1,7 +1,9 @@
 #include "fuse/procfs/caller_inspector.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 
+#include <array>
 #include <csignal>
 #include <fstream>
 
@@ -10,6 +12,24 @@
 
 namespace dcfs::fuse {
 namespace {
+
+// The argument of the ioctl PROCMAP_QUERY of Linux 6.11.
+struct MappingQuery {
+  static constexpr uint64_t kReadableFlag = 1;
+  static constexpr uint64_t kWritableFlag = 2;
+
+  uint64_t size = sizeof(MappingQuery);
+  uint64_t query_flags = 0;
+  uint64_t address = 0;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint64_t flags = 0;
+  uint64_t page_size = 0;
+  uint64_t file_offset = 0;
+  uint64_t inode_number = 0;
+  std::array<uint64_t, 4> unused_fields{};
+};
+constexpr uint32_t kQueryMappingCommand = _IOWR('f', 17, MappingQuery);
 
 class ProcInspector : public CallerInspector {
  public:
@@ -51,6 +71,23 @@ class ProcInspector : public CallerInspector {
     return static_cast<size_t>(std::max<ssize_t>(length, 0));
   }
 
+  std::optional<Mapping> find_mapping(uint64_t thread_id, uint64_t address) override {
+    const UniqueDescriptor maps(::open(make_path(thread_id, "maps").c_str(), O_RDONLY | O_CLOEXEC));
+    MappingQuery query{.address = address};
+    if (::ioctl(maps.get(), kQueryMappingCommand, &query) != 0)
+      return CallerInspector::find_mapping(thread_id, address);
+    return Mapping{.begin = query.begin,
+                   .end = query.end,
+                   .file_offset = query.file_offset,
+                   .is_readable = (query.flags & MappingQuery::kReadableFlag) != 0,
+                   .is_writable = (query.flags & MappingQuery::kWritableFlag) != 0,
+                   .may_have_file = query.inode_number != 0};
+  }
+
+  bool is_main_thread(uint64_t thread_id) override {
+    return has_own_proc_ && ::tgkill(static_cast<pid_t>(thread_id), static_cast<pid_t>(thread_id), 0) == 0;
+  }
+
   bool has_thread(uint64_t thread_id) override {
     return ::kill(static_cast<pid_t>(thread_id), 0) == 0 || errno != ESRCH;
   }
@@ -72,6 +109,25 @@ CallerInspector& CallerInspector::get_current() {
   // Detached threads can use the inspector during the exit, so it is never destroyed.
   static auto& proc_inspector = *new ProcInspector();
   return installed_inspector != nullptr ? *installed_inspector : proc_inspector;
+}
+
+std::optional<CallerInspector::Mapping> CallerInspector::find_mapping(uint64_t thread_id, uint64_t address) {
+  const auto maps = open_file(thread_id, "maps");
+  if (!*maps) return std::nullopt;
+  // The lines ascend, and start like "7f00-7f80 rw-p 1000", where the last number is the offset in the file.
+  for (std::string line; std::getline(*maps, line);) {
+    char* position = line.data();
+    const uint64_t begin = std::strtoull(position, &position, 16);
+    const uint64_t end = std::strtoull(position + 1, &position, 16);
+    if (address >= end) continue;
+    if (address < begin) break;
+    return Mapping{.begin = begin,
+                   .end = end,
+                   .file_offset = std::strtoull(position + std::size("rw-p"), nullptr, 16),
+                   .is_readable = position[1] == 'r',
+                   .is_writable = position[2] == 'w'};
+  }
+  return Mapping();
 }
 
 void CallerInspector::set_current(CallerInspector* inspector) { installed_inspector = inspector; }

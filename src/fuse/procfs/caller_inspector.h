@@ -5,6 +5,7 @@
 
 #include <istream>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -16,6 +17,15 @@ namespace dcfs::fuse {
 // thread_inspection.h interprets it. Each `path` is relative to /proc/`thread_id`. All methods are thread-safe.
 class CallerInspector {
  public:
+  struct Mapping {
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    uint64_t file_offset = 0;
+    bool is_readable = false;
+    bool is_writable = false;
+    bool may_have_file = true;
+  };
+
   // Returns the inspector of the real system, unless a test has installed another.
   static CallerInspector& get_current();
 
@@ -31,6 +41,10 @@ class CallerInspector {
   // Copies `segments` of the thread's memory to `target`, up to the first unreadable byte, and returns that length.
   // Blocks during page faults, which can wait for a request to this mount.
   virtual Result<size_t> read_memory(uint64_t thread_id, std::span<const iovec> segments, void* target) = 0;
+  // Returns the mapping that contains `address`, one without permissions if none does, or nothing on failure.
+  virtual std::optional<Mapping> find_mapping(uint64_t thread_id, uint64_t address);
+  // If it is true, `thread_id` is also the id of its process.
+  virtual bool is_main_thread(uint64_t /*thread_id*/) { return false; }
   // Also true for a thread that /proc hides.
   virtual bool has_thread(uint64_t thread_id) = 0;
 

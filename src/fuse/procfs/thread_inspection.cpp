@@ -164,6 +164,7 @@ std::optional<uint32_t> get_file_system_user_id(uint64_t thread_id) {
 }
 
 uint32_t get_process_id(uint64_t thread_id) {
+  if (CallerInspector::get_current().is_main_thread(thread_id)) return thread_id;
   const std::string status = read_thread_file(thread_id, "status");
   const char* process_id = find_field(status, "\nTgid:");
   return process_id == nullptr ? 0 : parse_decimal(process_id);
@@ -334,22 +335,16 @@ std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const Tr
 }
 
 bool may_access_memory(uint64_t thread_id, uint64_t address, bool is_written) {
-  const auto maps = CallerInspector::get_current().open_file(thread_id, "maps");
-  if (!*maps) return true;
-  // The lines ascend, and start like "7f00-7f80 rw-p 1000", where the last number is the offset in the file.
-  for (std::string line; std::getline(*maps, line);) {
-    char* position = line.data();
-    const uint64_t begin = std::strtoull(position, &position, 16);
-    const uint64_t end = std::strtoull(position + 1, &position, 16);
-    if (address >= end) continue;
-    if (address < begin || (is_written ? position[2] != 'w' : position[1] != 'r')) return false;
-    // A fault beyond the end of a mapped file fails. It uses the cached size too.
-    const uint64_t offset = std::strtoull(position + std::size("rw-p"), nullptr, 16) + address - begin;
-    const auto file =
-        CallerInspector::get_current().get_target_attributes(thread_id, fmt::format("map_files/{:x}-{:x}", begin, end));
-    return !file.is_ok() || !S_ISREG(file->stx_mode) || offset < align_up(file->stx_size, getpagesize());
-  }
-  return false;
+  CallerInspector& inspector = CallerInspector::get_current();
+  const std::optional<CallerInspector::Mapping> mapping = inspector.find_mapping(thread_id, address);
+  if (!mapping) return true;
+  if (!(is_written ? mapping->is_writable : mapping->is_readable)) return false;
+  if (!mapping->may_have_file) return true;
+  // A fault beyond the end of a mapped file fails. It uses the cached size too.
+  const uint64_t offset = mapping->file_offset + address - mapping->begin;
+  const auto file =
+      inspector.get_target_attributes(thread_id, fmt::format("map_files/{:x}-{:x}", mapping->begin, mapping->end));
+  return !file.is_ok() || !S_ISREG(file->stx_mode) || offset < align_up(file->stx_size, getpagesize());
 }
 
 // The kernel advances the file position only when the call returns.

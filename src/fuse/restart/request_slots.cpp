@@ -5,6 +5,7 @@
 
 #include <cstring>
 #include <map>
+#include <thread>
 
 namespace dcfs::fuse {
 namespace {
@@ -16,6 +17,11 @@ constexpr uint64_t kInterruptBit = 1;
 bool is_unanswered(int device, uint64_t request_id) {
   const fuse_out_header reply{.len = sizeof(reply), .error = 0, .unique = request_id | kInterruptBit};
   return ::write(device, &reply, sizeof(reply)) > 0;
+}
+
+// The kernel may be writing `header` in a call of another thread.
+__attribute__((no_sanitize("thread"))) bool has_request_id(const volatile fuse_in_header& header) {
+  return header.unique != 0;
 }
 
 }  // namespace
@@ -34,8 +40,14 @@ RequestSlots::RequestSlots(std::shared_ptr<char> memory, size_t size, int device
   }
 }
 
-ssize_t RequestSlots::read_request(int device, std::span<char> buffer) {
+ssize_t RequestSlots::read_request(int device, std::span<char> buffer, const std::function<void()>& on_start) {
   std::unique_lock lock(mutex_);
+  // The kernel removes a request from its queue, and then copies the header before the payload.
+  while (latest_read_slot_ != nullptr && !has_request_id(latest_read_slot_->header)) {
+    lock.unlock();
+    std::this_thread::yield();
+    lock.lock();
+  }
   if (free_slots_.empty()) {
     errno = EAGAIN;
     if (untouched_slots_.empty()) return -1;
@@ -44,11 +56,14 @@ ssize_t RequestSlots::read_request(int device, std::span<char> buffer) {
   }
   Slot& slot = *free_slots_.back();
   free_slots_.pop_back();
+  latest_read_slot_ = &slot;
   lock.unlock();
+  if (on_start) on_start();
   const std::array<iovec, 2> segments{{{&slot, kSlotSize}, {buffer.data() + kSlotSize, buffer.size() - kSlotSize}}};
   const ssize_t size = ::readv(device, segments.data(), segments.size());
   if (size > 0) std::memcpy(buffer.data(), &slot, std::min<size_t>(size, kSlotSize));
   lock.lock();
+  if (latest_read_slot_ == &slot) latest_read_slot_ = nullptr;
   const uint32_t opcode = slot.header.opcode;
   const bool needs_slot = size > 0 && opcode != FUSE_FORGET && opcode != FUSE_BATCH_FORGET &&
                           opcode != FUSE_NOTIFY_REPLY &&

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -23,8 +24,9 @@ class RequestSlots {
   // `memory` is zero at first. Keeps those of its requests for which `device` still expects a reply.
   RequestSlots(std::shared_ptr<char> memory, size_t size, int device);
 
-  // Like read(2). Fails with EAGAIN while all slots are in use.
-  ssize_t read_request(int device, std::span<char> buffer);
+  // Like read(2). Fails with EAGAIN while all slots are in use. Concurrent calls copy in parallel, but get their
+  // requests in the order of their calls of `on_start`.
+  ssize_t read_request(int device, std::span<char> buffer, const std::function<void()>& on_start = nullptr);
   // Call it after the reply.
   void erase_request(uint64_t request_id);
   // Returns the first kSlotSize bytes of each request, in the order of their ids.
@@ -42,6 +44,7 @@ class RequestSlots {
   std::mutex mutex_;
   std::span<Slot> untouched_slots_;
   std::vector<Slot*> free_slots_;
+  Slot* latest_read_slot_ = nullptr;                // Null once that read has returned.
   std::unordered_map<uint64_t, Slot*> used_slots_;  // By request id.
 };
 

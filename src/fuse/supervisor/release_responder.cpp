@@ -17,10 +17,11 @@ constexpr Duration kCheckInterval = 20ms;
 }  // namespace
 
 ReleaseResponder::ReleaseResponder(int device, size_t buffer_size, std::function<void()> dispatch_request,
-                                   std::shared_ptr<RequestSlots> slots)
+                                   std::shared_ptr<RequestSlots> slots, std::function<void()> stop_other_readers)
     : device_(device),
       slots_(std::move(slots)),
       dispatch_request_(std::move(dispatch_request)),
+      stop_other_readers_(std::move(stop_other_readers)),
       thread_([this, &loop = Executor::get_current(), thread_id = ::gettid(), buffer_size](
                   const std::stop_token& stop) { read_while_loop_is_blocked(stop, loop, thread_id, buffer_size); }) {}
 
@@ -38,8 +39,9 @@ std::unique_lock<std::mutex> ReleaseResponder::suspend_reading(std::vector<std::
   return lock;
 }
 
-ssize_t ReleaseResponder::read_from_device(std::span<char> buffer) const {
-  const ssize_t size = slots_ ? slots_->read_request(device_, buffer) : ::read(device_, buffer.data(), buffer.size());
+ssize_t ReleaseResponder::read_from_device(std::span<char> buffer, const std::function<void()>& on_start) const {
+  const ssize_t size =
+      slots_ ? slots_->read_request(device_, buffer, on_start) : ::read(device_, buffer.data(), buffer.size());
   fuse_in_header header{};
   if (size > 0) std::memcpy(&header, buffer.data(), sizeof(header));
   if (header.opcode == FUSE_RELEASE) {
@@ -64,6 +66,7 @@ void ReleaseResponder::read_while_loop_is_blocked(const std::stop_token& stop, E
     if (pollfd entry{.fd = device_, .events = POLLIN}; ::poll(&entry, 1, 0) <= 0) continue;
     if (*is_dispatch_pending_ && get_thread_status(loop_thread_id).state != ThreadStatus::State::kRunnable) {
       const std::scoped_lock lock(mutex_);
+      if (stop_other_readers_) stop_other_readers_();
       for (ssize_t size = read_from_device(buffer); size > 0; size = read_from_device(buffer)) {
         queued_requests_.emplace_back(buffer.data(), size);
       }

@@ -75,7 +75,13 @@ Channel::Channel(void* context, uint32_t max_page_count)
 Channel::~Channel() {
   if (session_ == nullptr) return;
   worker_descriptor_.reset();
+  if (parallel_reader_) {
+    parallel_reader_->deactivate();
+    for (const std::string& request : parallel_reader_->list_requests())
+      reply_by_id(reinterpret_cast<const fuse_in_header*>(request.data())->unique, ENOTCONN);
+  }
   release_responder_.reset();
+  parallel_reader_.reset();
   // libfuse unmounts by path. Once the connection has ended, it only frees memory.
   pollfd connection{.fd = get_descriptor()};
   const bool is_connected = ::poll(&connection, 1, 0) == 0;
@@ -137,13 +143,25 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const Ke
   if (worker_descriptor_->get() < 0 || fcntl(get_descriptor(), F_SETFL, O_NONBLOCK) != 0) {
     return make_system_error(errno, "cannot configure /dev/fuse");
   }
+  create_parallel_reader();
   if (!sync_device_) return {};
   restart_memory_.get_header().mount_device = mount_point_.get_device();
   mount_point_.get_path().native().copy(restart_memory_.get_header().mount_path.data(), PATH_MAX - 1);
   release_responder_.emplace(
       get_descriptor(), get_receive_buffer_size() - kRequestOffset, [this] { std::ignore = dispatch_request(); },
-      request_slots_);
+      request_slots_, [this] { parallel_reader_->deactivate(); });
   return inherited ? Status() : sync_device_->start();
+}
+
+void Channel::create_parallel_reader() {
+  const auto read = [this, device = get_descriptor()](std::span<char> buffer, const std::function<void()>& on_start) {
+    return release_responder_ ? release_responder_->read_from_device(buffer, on_start)
+                              : request_slots_->read_request(device, buffer, on_start);
+  };
+  const ParallelReader::Options options{.buffer_size = get_receive_buffer_size(),
+                                        .request_offset = kRequestOffset,
+                                        .max_unused_bytes = kMaxUnusedBufferBytes};
+  parallel_reader_ = std::make_unique<ParallelReader>(get_descriptor(), read, options);
 }
 
 Status Channel::adopt_session(const ChannelState& state) {
@@ -172,6 +190,8 @@ ChannelState Channel::get_state() const {
 }
 
 std::unique_lock<std::mutex> Channel::suspend_reading(std::vector<std::string>& requests) {
+  parallel_reader_->deactivate();
+  std::ranges::move(parallel_reader_->list_requests(), std::back_inserter(requests));
   return release_responder_ ? release_responder_->suspend_reading(requests) : std::unique_lock<std::mutex>();
 }
 
@@ -255,24 +275,44 @@ void Channel::amend_reply(ReplyKind kind, iovec reply) const {
 size_t Channel::get_receive_buffer_size() const { return kBlockSize + std::max<size_t>(max_io_size_, 128 * kKiB); }
 
 std::span<char> Channel::prepare_receive_buffer() {
-  if (receive_buffer_.empty()) receive_buffer_ = Buffer::allocate(get_receive_buffer_size());
+  if (receive_buffer_.size() < get_receive_buffer_size()) receive_buffer_ = Buffer::allocate(get_receive_buffer_size());
   return {reinterpret_cast<char*>(receive_buffer_.data()) + kRequestOffset, receive_buffer_.size() - kRequestOffset};
+}
+
+ssize_t Channel::read_request() {
+  if (std::optional<ParallelReader::ReadResult> result = parallel_reader_->take_request()) {
+    receive_buffer_ = std::move(result->buffer);
+    errno = result->error_number;
+    return result->size;
+  }
+  const std::span buffer = prepare_receive_buffer();
+  return release_responder_ ? release_responder_->read_request(buffer)
+                            : request_slots_->read_request(get_descriptor(), buffer);
 }
 
 Result<size_t> Channel::dispatch_request() {
   if (filter_ != nullptr && !filter_->is_accepting_requests()) return 0;
-  const std::span buffer = prepare_receive_buffer();
-  const ssize_t size = release_responder_ ? release_responder_->read_request(buffer)
-                                          : request_slots_->read_request(get_descriptor(), buffer);
+  const ssize_t size = read_request();
   if (size < 0) {
     if (errno == EAGAIN) return 0;
     if (errno == ENODEV) return make_error(ErrorCode::kNotFound, "the file system was unmounted");
     return make_system_error(errno, "cannot read from /dev/fuse");
   }
-  if (filter_ == nullptr || !filter_->try_take_request({buffer.data(), static_cast<size_t>(size)})) {
-    process_request(buffer.first(size));
-  }
+  const std::span request(reinterpret_cast<char*>(receive_buffer_.data()) + kRequestOffset, size);
+  if (request.size() >= kMinOffloadedCopySize && has_queued_requests()) has_contended_copy_ = true;
+  if (filter_ == nullptr || !filter_->try_take_request({request.data(), request.size()})) process_request(request);
   return size;
+}
+
+Task<> Channel::wait_for_request(DescriptorWatcher& watcher, size_t size) {
+  if (std::exchange(has_contended_copy_, false)) {
+    std::vector<std::string> earlier_requests;
+    std::unique_lock<std::mutex> lock;
+    if (release_responder_) lock = release_responder_->suspend_reading(earlier_requests);
+    if (earlier_requests.empty()) parallel_reader_->activate();
+  }
+  if (size > 0 || (filter_ != nullptr && !filter_->is_accepting_requests())) return yield_now();
+  return parallel_reader_->is_in_use() ? parallel_reader_->wait_for_request() : watcher.wait_readable();
 }
 
 void Channel::dispatch_saved_request(std::string_view request) {
@@ -310,7 +350,7 @@ Channel::WritePayload Channel::take_write_payload(const char* data, size_t size)
   DCFS_CHECK(payload.get_string_view().data() == data);
   fuse_write_in header{};
   std::memcpy(&header, data - sizeof(header), sizeof(header));
-  if (size + kMaxUnusedBufferBytes < max_io_size_) {
+  if (kBlockSize + size + kMaxUnusedBufferBytes < receive_buffer_.size()) {
     payload = Buffer::copy_from(payload.get_span());
   } else {
     receive_buffer_ = {};

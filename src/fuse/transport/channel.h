@@ -10,8 +10,10 @@
 #include "fuse/transport/channel_state.h"
 #include "fuse/transport/mount_options.h"
 #include "fuse/transport/mount_point.h"
+#include "fuse/transport/parallel_reader.h"
 #include "fuse/transport/request.h"
 #include "fuse/transport/sync_device.h"
+#include "runtime/async/event_loop.h"
 #include "runtime/async/synchronization.h"
 
 struct fuse_out_header;
@@ -24,6 +26,9 @@ namespace dcfs::fuse {
 // replies. Nor does it know SYNCFS, which the callbacks get as an FSYNCDIR of the handle 0.
 class Channel {
  public:
+  // A shorter copy takes less time than its handover to another thread.
+  static constexpr size_t kMinOffloadedCopySize = 128 * kKiB;
+
   // The payload of the WRITE request that is being dispatched.
   struct WritePayload {
     Buffer data;
@@ -61,6 +66,12 @@ class Channel {
 
   // Reads one request and calls its callback. Returns its size, 0 if there is none, or kNotFound once unmounted.
   Result<size_t> dispatch_request();
+  // Waits until dispatch_request() may find another request, after its last result `size`.
+  Task<> wait_for_request(DescriptorWatcher& watcher, size_t size);
+  // True if a request waits for dispatch_request().
+  bool has_queued_requests() { return parallel_reader_->has_queued_requests(); }
+  // ParallelReader::is_delaying_requests().
+  bool is_delaying_requests() { return parallel_reader_->is_delaying_requests(); }
   // Calls the callback of a request that the filter has taken. Do not call it during another dispatch.
   void dispatch_saved_request(std::string_view request);
   // The same for a request that the filter has not seen.
@@ -73,7 +84,8 @@ class Channel {
   RequestSlots& get_request_slots() const { return *request_slots_; }
   void set_filter(Filter* filter) { filter_ = filter; }
   ChannelState get_state() const;
-  // ReleaseResponder::suspend_reading(), if there is one.
+  // Appends the requests that are read and not dispatched to `requests`. No other is read until the result is unlocked
+  // and the event loop continues.
   std::unique_lock<std::mutex> suspend_reading(std::vector<std::string>& requests);
   // For the WRITE callback, with its arguments. Copies only a payload that would waste much of the receive buffer.
   WritePayload take_write_payload(const char* data, size_t size);
@@ -99,6 +111,9 @@ class Channel {
                        const fuse_lowlevel_ops& operations, const ChannelState* inherited);
   Status adopt_session(const ChannelState& state);
   std::span<char> prepare_receive_buffer();
+  void create_parallel_reader();
+  // Like read(2), into `receive_buffer_`.
+  ssize_t read_request();
   void process_request(std::span<char> bytes);
   Result<UniqueDescriptor> mount_on_loop_device(const std::filesystem::path& mount_point,
                                                 const KernelOptions& fuse_options);
@@ -122,6 +137,8 @@ class Channel {
   std::shared_ptr<RequestSlots> request_slots_;
   Filter* filter_ = nullptr;
   std::unique_ptr<SyncDevice> sync_device_;
+  std::unique_ptr<ParallelReader> parallel_reader_;
+  bool has_contended_copy_ = false;                    // A request has waited for the copy of a large one.
   std::optional<ReleaseResponder> release_responder_;  // For the same kernels.
   Buffer receive_buffer_;
   ReplyKind next_reply_kind_ = ReplyKind::kOther;

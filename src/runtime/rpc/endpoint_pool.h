@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ctime>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -13,22 +14,28 @@ namespace dcfs {
 // Threads that each have an event loop and an RpcEndpoint of their own, so that one executor can move the socket
 // copies and the checksums of its bulk transfers to other cores. A simulation has no pool.
 //
+// It starts with a few threads, and adds more once those are busy. One executor makes all calls.
+//
 // Create and destroy it outside any executor. It must outlive its calls, and their executors must outlive it.
 class EndpointPool {
  public:
   using TransportFactory = std::function<std::unique_ptr<Transport>()>;
 
   // The endpoints share the process state of `main_endpoint`.
-  EndpointPool(size_t thread_count, const RpcEndpoint& main_endpoint, const TransportFactory& create_transport);
+  EndpointPool(size_t max_thread_count, const RpcEndpoint& main_endpoint, TransportFactory create_transport);
   ~EndpointPool();
 
+  // Another thread than the calling executor may use it only while the pool may not grow.
   std::vector<Executor*> list_executors() const;
+  // Call it on the calling executor.
+  void set_may_grow(bool may_grow) { may_grow_ = may_grow; }
 
-  // Awaits `function(endpoint)` on a thread. Equal values of `affinity` select the same one, and so share connections.
-  // A cancellation reaches that thread only later, so `function` must own what it uses.
+  // Awaits `function(endpoint)` on a thread. Equal values of `affinity` select the same one until the pool grows, and
+  // so share connections. A cancellation reaches that thread only later, so `function` must own what it uses.
   template <typename T>
   Task<T> run(uint64_t affinity, std::function<Task<T>(RpcEndpoint&)> function) {
-    Worker& worker = *workers_[affinity % workers_.size()];
+    grow_if_busy();
+    Worker& worker = *workers_[affinity % used_thread_count_];
     return worker.mailbox->call([&worker, function = std::move(function)] { return function(*worker.endpoint); });
   }
 
@@ -41,9 +48,21 @@ class EndpointPool {
     std::unique_ptr<Transport> transport;
     std::optional<RpcEndpoint> endpoint;
     std::optional<Mailbox> mailbox;
+    clockid_t cpu_clock{};
   };
 
+  void grow_if_busy();
+  // Returns whether the threads in use have been busy since the last sample, unless that is recent.
+  bool sample_load();
+
+  size_t max_thread_count_;
+  const RpcEndpoint& main_endpoint_;
+  const TransportFactory create_transport_;
   std::vector<std::unique_ptr<Worker>> workers_;
+  size_t used_thread_count_;  // Below the number of workers while the pool grows.
+  bool may_grow_ = true;
+  TimePoint sample_time_;
+  Duration sampled_cpu_time_{};
 };
 
 }  // namespace dcfs
