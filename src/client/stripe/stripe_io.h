@@ -59,6 +59,7 @@ class StripeReader {
   Semaphore small_read_memory_;
   Semaphore large_read_memory_;
   FairWindow read_ahead_window_;
+  uint64_t awaited_bytes_ = 0;  // Of the reads in progress that are no prefetches.
   std::map<StripeId, TimePoint> unavailability_expiries_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "client/stripe/read_attempt.h"
 #include "client/stripe/stripe_io.h"
+#include "common/scope_exit.h"
 #include "common/timeouts.h"
 
 namespace dcfs {
@@ -11,6 +12,10 @@ namespace {
 // Two of the largest prefetches, so that one is in service while the other waits for its last piece.
 constexpr uint64_t kMinReadAheadWindowBytes = 16 * kMiB;
 constexpr uint32_t kMaxSmallReadBytes = 256 * kKiB;
+// A read for which the caller waits runs on the executor, which saves two wake-ups. Behind this many bytes of such
+// reads, it would wait longer for the executor than for those wake-ups.
+constexpr uint64_t kMaxExecutorReadBytes = 512 * kKiB;
+constexpr uint32_t kMinOffloadedReadBytes = 64 * kKiB;
 
 uint32_t count_blocks(uint32_t offset, uint32_t length) {
   return divide_round_up(offset + length, kBlockSize) - offset / kBlockSize;
@@ -68,6 +73,10 @@ Task<Result<BufferChain>> StripeReader::read_range(const proto::Stripe& stripe, 
     co_return make_error(ErrorCode::kIoError, "stripe {:#x} has too few pieces to be read ahead", stripe.id());
   }
   const Duration timeout = get_timeout(stripe.id(), std::min(get_time(), options.first_attempt_time));
+  const uint32_t awaited_length = options.is_prefetch ? 0 : length;
+  options.is_prefetch |= length >= kMinOffloadedReadBytes && awaited_bytes_ >= kMaxExecutorReadBytes;
+  awaited_bytes_ += awaited_length;
+  const client::ScopeExit end_read([this, awaited_length] { awaited_bytes_ -= awaited_length; });
   DCFS_CO_ASSIGN_OR_RETURN(const auto parameters, make_parameters(stripe, offset, length, options, timeout));
   const bool is_small = length <= kMaxSmallReadBytes;
   const bool uses_window = is_read_ahead && !is_small;
