@@ -60,7 +60,7 @@ Runs of 3 s with two `sendfile` readers and one `pread` reader, half of them con
 
 | Runs with zeros | Before | After |
 | --- | --- | --- |
-| Both mounts append and truncate | 9 of 124 | Steps 6 to 8: 2 of 160. With step 9: 6 of 104. |
+| Both mounts append and truncate | 9 of 124 | Steps 6 to 8: 2 of 160. With step 9: 6 of 104, at a load average of 100. With step 10: 0 of 260, at 25 to 70. |
 | Writers with `O_RDWR`, the first table's four rows | 9 of 12 | 0 of 8 |
 
 I took the first 60 clean runs for a fix, and then guessed step 9 instead of tracing. The trace failed only once the mount, too, was confined to one core.

@@ -9,16 +9,6 @@
 #include "runtime/async/event_loop.h"
 
 namespace dcfs {
-namespace {
-
-constexpr size_t kInitialThreadCount = 3;
-// Each step opens new connections to most servers, so there are few steps.
-constexpr size_t kGrowthFactor = 4;
-constexpr Duration kSampleInterval = 50ms;
-// Many processes that share a few cores stay below it, and would gain nothing from more threads.
-constexpr double kMinBusyUtilization = 0.6;
-
-}  // namespace
 
 EndpointPool::Worker::Worker(const RpcEndpoint& main_endpoint, const TransportFactory& create_transport)
     : executor(std::make_unique<EventLoop>("dcfs-transfer")) {
@@ -38,11 +28,13 @@ EndpointPool::Worker::~Worker() {
   });
 }
 
-EndpointPool::EndpointPool(size_t max_thread_count, const RpcEndpoint& main_endpoint, TransportFactory create_transport)
+EndpointPool::EndpointPool(size_t max_thread_count, const RpcEndpoint& main_endpoint, TransportFactory create_transport,
+                           EndpointPoolGrowth growth)
     : max_thread_count_(max_thread_count),
       main_endpoint_(main_endpoint),
       create_transport_(std::move(create_transport)),
-      used_thread_count_(std::min(max_thread_count, kInitialThreadCount)) {
+      growth_(growth),
+      used_thread_count_(std::min(max_thread_count, growth.initial_thread_count)) {
   DCFS_CHECK(max_thread_count > 0);
   while (workers_.size() < used_thread_count_)
     workers_.push_back(std::make_unique<Worker>(main_endpoint_, create_transport_));
@@ -60,13 +52,13 @@ void EndpointPool::grow_if_busy() {
     DCFS_LOG_INFO("cannot start more than {} transfer threads: {}", workers_.size(), error.what());
     max_thread_count_ = workers_.size();
   }
-  if (workers_.size() == std::min(kGrowthFactor * used_thread_count_, max_thread_count_))
+  if (workers_.size() == std::min(growth_.factor * used_thread_count_, max_thread_count_))
     used_thread_count_ = workers_.size();
 }
 
 bool EndpointPool::sample_load() {
   const TimePoint now = get_time();
-  if (now < sample_time_ + kSampleInterval) return false;
+  if (now < sample_time_ + growth_.sample_interval) return false;
   Duration cpu_time{};
   for (const auto& worker : workers_) {
     timespec time{};
@@ -75,7 +67,7 @@ bool EndpointPool::sample_load() {
   }
   const double busy_thread_count = to_seconds(cpu_time - std::exchange(sampled_cpu_time_, cpu_time)) /
                                    to_seconds(now - std::exchange(sample_time_, now));
-  return busy_thread_count >= kMinBusyUtilization * static_cast<double>(used_thread_count_);
+  return busy_thread_count >= growth_.min_utilization * static_cast<double>(used_thread_count_);
 }
 
 std::vector<Executor*> EndpointPool::list_executors() const {

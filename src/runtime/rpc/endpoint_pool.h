@@ -11,6 +11,14 @@
 
 namespace dcfs {
 
+struct EndpointPoolGrowth {
+  size_t initial_thread_count = 3;
+  size_t factor = 4;  // Each step opens new connections to most servers, so there are few steps.
+  Duration sample_interval = 50ms;
+  // Many processes that share a few cores stay below it, and would gain nothing from more threads.
+  double min_utilization = 0.6;
+};
+
 // Threads that each have an event loop and an RpcEndpoint of their own, so that one executor can move the socket
 // copies and the checksums of its bulk transfers to other cores. A simulation has no pool.
 //
@@ -21,8 +29,9 @@ class EndpointPool {
  public:
   using TransportFactory = std::function<std::unique_ptr<Transport>()>;
 
-  // The endpoints share the process state of `main_endpoint`.
-  EndpointPool(size_t max_thread_count, const RpcEndpoint& main_endpoint, TransportFactory create_transport);
+  // The endpoints share the process state of `main_endpoint`, which must exist for as long as the pool can grow.
+  EndpointPool(size_t max_thread_count, const RpcEndpoint& main_endpoint, TransportFactory create_transport,
+               EndpointPoolGrowth growth = {});
   ~EndpointPool();
 
   // Another thread than the calling executor may use it only while the pool may not grow.
@@ -58,6 +67,7 @@ class EndpointPool {
   size_t max_thread_count_;
   const RpcEndpoint& main_endpoint_;
   const TransportFactory create_transport_;
+  const EndpointPoolGrowth growth_;
   std::vector<std::unique_ptr<Worker>> workers_;
   size_t used_thread_count_;  // Below the number of workers while the pool grows.
   bool may_grow_ = true;

@@ -223,6 +223,28 @@ TEST_F(ReferencedPayloadTest, IsReleasedAlthoughThePeerSendsNoMessage) {
   });
 }
 
+TEST_F(TcpTransportTest, PoolGrowsOnlyWhileItIsBusyAndMayGrow) {
+  const Credential credential = load("client");
+  std::optional<Node> client;
+  loop_.run_function([&] { client.emplace(credential, false); });
+  const auto count_used_threads = [&](double min_utilization, bool may_grow) {
+    EndpointPool pool(7, client->endpoint, [&] { return create_tcp_transport(credential, false); },
+                      {.sample_interval = 1us, .min_utilization = min_utilization});
+    return loop_.run_task([&]() -> Task<size_t> {
+      pool.set_may_grow(may_grow);
+      const auto get_executor = [](RpcEndpoint&) -> Task<Executor*> { co_return &Executor::get_current(); };
+      std::set<Executor*> executors;
+      for (uint64_t affinity = 0; affinity < 50; ++affinity)
+        executors.insert(co_await pool.run<Executor*>(affinity, get_executor));
+      co_return executors.size();
+    });
+  };
+  EXPECT_EQ(count_used_threads(/*min_utilization=*/100, /*may_grow=*/true), 3);
+  EXPECT_EQ(count_used_threads(/*min_utilization=*/0, /*may_grow=*/false), 3);
+  EXPECT_EQ(count_used_threads(/*min_utilization=*/0, /*may_grow=*/true), 7);
+  loop_.run_function([&] { client.reset(); });
+}
+
 TEST_F(TcpTransportTest, PoolRunsCallsOnItsThreadsAndCancelsThem) {
   const Credential credential = load("client");
   std::optional<Node> client;
