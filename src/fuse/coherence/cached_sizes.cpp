@@ -368,7 +368,7 @@ void CachedSizes::prepare_reply(proto::Attributes& attributes, pid_t thread, std
       std::min(get_size(attributes.inode_id()).value_or(attributes.size()), raised_size.value_or(UINT64_MAX));
   std::shared_ptr<File>& file = files_[attributes.inode_id()];
   if (!file) file = std::make_shared<File>(size);
-  if (file->writer_count == 0) {
+  if (!has_writer(attributes.inode_id())) {
     if ((unprotected_replies_.size() + 1) % kReplyPruningInterval == 0)
       std::erase_if(unprotected_replies_, [](const auto& reply) { return has_dropped_pages(reply.first); });
     unprotected_replies_[thread] = attributes.inode_id();
@@ -505,12 +505,14 @@ std::shared_ptr<void> CachedSizes::register_writer(InodeId inode) {
 
 bool CachedSizes::has_writer(InodeId inode) const {
   const std::shared_ptr<File> file = find_file(inode);
-  return file && file->writer_count > 0;
+  return file && file->writer_count + file->opening_writer_count > 0;
 }
 
 Task<std::shared_ptr<void>> CachedSizes::wait_for_unprotected_replies(InodeId inode) {
-  if (!find_file(inode)) co_return nullptr;
-  std::shared_ptr<void> registration = register_writer(inode);
+  const std::shared_ptr<File> file = find_file(inode);
+  if (!file) co_return nullptr;
+  ++file->opening_writer_count;
+  std::shared_ptr<void> registration(nullptr, [file](void*) { --file->opening_writer_count; });
   std::set<pid_t> threads;
   for (const auto& [thread, replied_inode] : unprotected_replies_) {
     if (replied_inode == inode) threads.insert(thread);

@@ -123,6 +123,7 @@ class CachedSizes {
     std::optional<SizeEpoch> epoch;  // Of the last size that the kernel was given.
     uint64_t min_epoch_offset = 0;   // An append below it may have read a size that the file has not had in `epoch`.
     uint32_t writer_count = 0;
+    uint32_t opening_writer_count = 0;  // These have no handle yet, and so no write call.
     bool is_pruning_append_offsets = false;
     uint64_t reference_count = 0;
     uint64_t lowering_count = 0;
