@@ -307,6 +307,8 @@ Task<Result<std::optional<uint64_t>>> FileSystem::seek(FileHandle handle, uint64
   co_return co_await components_->reader.seek(*state, offset, is_hole);
 }
 
+client::MetadataClient& FileSystem::get_metadata_client() const { return components_->metadata; }
+
 void FileSystem::set_kernel_cache(KernelCache* kernel) { components_->files.set_kernel_cache(kernel); }
 
 Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t offset, uint64_t length,

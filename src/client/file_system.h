@@ -20,6 +20,7 @@ class KernelCache;
 struct KernelState;
 namespace client {
 class FileWrite;
+class MetadataClient;
 class RestartLog;
 }  // namespace client
 namespace proto {
@@ -136,6 +137,8 @@ class FileSystem {
   // For a mount: keeps `kernel` coherent from now on. Call it before any file is open, and with null before `kernel` is
   // destroyed, once no read_pages() is in progress.
   void set_kernel_cache(KernelCache* kernel);
+  // For a mount that lets its kernel cache metadata under the read leases.
+  client::MetadataClient& get_metadata_client() const;
   // Reads whole pages into the kernel's cache, where they stay until KernelCache::invalidate_pages(). If they could
   // become dirty, it fails like a change by `caller`.
   Task<Result<BufferChain>> read_pages(FileHandle handle, uint64_t offset, uint64_t length,

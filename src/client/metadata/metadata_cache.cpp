@@ -86,6 +86,7 @@ void MetadataCache::insert(const Request& request, const proto::LeasedAttributes
   }
   if (is_ordered_before(slot.lease, leased.read_lease())) slot.lease = leased.read_lease();
   if (is_new || attributes.version() > slot.attributes.version()) {
+    report_change(inode);
     slot.attributes = attributes;
     slot.contents = {};
     if (attributes.size() == 0) slot.contents.covered.add(kWholeFile);
@@ -105,6 +106,7 @@ void MetadataCache::apply_changes(const proto::Changes& changes, const ContentsU
       evict(attributes.inode_id());
       continue;
     }
+    report_change(attributes.inode_id());
     slot.attributes = attributes;
     if (update) update(attributes.inode_id(), slot.contents);
     update_charge(slot);
@@ -184,6 +186,7 @@ void MetadataCache::evict_excess() {
 void MetadataCache::erase(InodeId inode) {
   const auto position = slots_.find(inode);
   if (position == slots_.end()) return;
+  report_change(inode);
   charged_bytes_ -= position->second.charged_bytes;
   recency_.erase(position->second.recency_position);
   slots_.erase(position);

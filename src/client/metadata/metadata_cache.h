@@ -77,7 +77,9 @@ class MetadataCache {
   class Bypass {
    public:
     Bypass(MetadataCache& cache, InodeId inode, std::string name = {})
-        : cache_(cache), position_(cache.bypassed_.emplace(inode, std::move(name))) {}
+        : cache_(cache), position_(cache.bypassed_.emplace(inode, std::move(name))) {
+      cache.report_change(inode);
+    }
     Bypass(const Bypass&) = delete;
     Bypass& operator=(const Bypass&) = delete;
     ~Bypass() { cache_.bypassed_.erase(position_); }
@@ -117,6 +119,13 @@ class MetadataCache {
   void evict(InodeId inode);
   void drop_shard(ShardId shard);
 
+  // `handler` runs before anything that is cached of an inode changes or ceases to be valid, except by the expiry of
+  // its session. An inode of 0 stands for any.
+  void set_change_handler(std::function<void(InodeId)> handler) { change_handler_ = std::move(handler); }
+  void report_change(InodeId inode) const {
+    if (change_handler_) change_handler_(inode);
+  }
+
  private:
   struct Slot : CachedInode {
     ShardSession* session = nullptr;
@@ -141,6 +150,7 @@ class MetadataCache {
   SessionTable& sessions_;
   const uint64_t capacity_;
   uint64_t charged_bytes_ = 0;
+  std::function<void(InodeId)> change_handler_;
   std::unordered_map<InodeId, Slot> slots_;
   std::list<InodeId> recency_;  // Least recently used first.
   std::multiset<std::pair<InodeId, std::string>> bypassed_;

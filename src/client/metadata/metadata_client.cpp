@@ -137,6 +137,12 @@ bool MetadataClient::may_be_changing(const proto::Attributes& cached) const {
                                 : !parents_of_unknown_inodes_.empty();
 }
 
+uint64_t MetadataClient::find_leased_version(InodeId inode, TimePoint min_expiry_time) {
+  const auto* cached = cache_.find(inode);
+  if (cached == nullptr || may_be_changing(cached->attributes)) return 0;
+  return sessions_.get_session(inode).get_expiry_time() < min_expiry_time ? 0 : cached->attributes.version();
+}
+
 Task<Status> MetadataClient::commit_remote_writes(InodeId inode) {
   if (cache_.find(inode) != nullptr) co_return Status();
   const MetadataCache::Request pending(cache_, inode);

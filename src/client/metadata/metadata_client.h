@@ -72,6 +72,14 @@ class MetadataClient {
                                                                                std::optional<std::string> name);
   Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request, MutationGuard guard);
 
+  // Returns the cached version of `inode`, or 0 if it may be changing or its lease ends before `min_expiry_time`.
+  uint64_t find_leased_version(InodeId inode, TimePoint min_expiry_time);
+  // See MetadataCache for these two.
+  std::optional<InodeId> find_leased_entry(InodeId directory, const std::string& name) {
+    return cache_.find_entry(directory, name);
+  }
+  void set_change_handler(std::function<void(InodeId)> handler) { cache_.set_change_handler(std::move(handler)); }
+
  private:
   static constexpr uint32_t kEntriesPerPage = 1024;
 
@@ -79,6 +87,7 @@ class MetadataClient {
   // shard does not recall this client's own leases, so another client can see the new link counts and times before the
   // response has arrived here.
   auto record_entry_change(InodeId directory, std::optional<InodeId> inode) {
+    if (inode != 0) cache_.report_change(inode.value_or(0));
     std::multiset<InodeId>& ids = inode ? changing_inodes_ : parents_of_unknown_inodes_;
     return ScopeExit(
         [this, &ids, first = changing_inodes_.insert(directory), second = ids.insert(inode.value_or(directory))] {

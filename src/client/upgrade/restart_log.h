@@ -22,6 +22,7 @@ enum class RestartRecord : uint8_t {
   kDirectoryLocation,  // The kernel's node.
   kReadHead,           // A serial number.
   kFileLocation,       // A hash of the parent node and the name.
+  kTimedReply,         // A serial number.
 };
 
 struct RestartKey {

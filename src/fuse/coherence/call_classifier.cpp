@@ -115,21 +115,25 @@ std::pair<std::string, std::string> read_split_path(uint64_t thread_id, uint64_t
   return {path.substr(0, name_index), path.substr(name_index)};
 }
 
-bool is_transient_lookup(uint64_t thread_id, const SystemCall& call, const std::string& name) {
-  std::array<uint64_t, 6> arguments = call.arguments;
-  if (const auto* creating = std::ranges::find(kCreatingCalls, call.number, &CreatingCall::number);
-      creating != kCreatingCalls.end()) {
-    return read_split_path(thread_id, arguments[creating->new_path_index]).second == name;
-  }
-  bool is_rename = call.number == SYS_renameat2;
+// Returns the arguments of any rename call in the order of renameat(2).
+std::optional<std::array<uint64_t, 6>> get_rename_arguments(const SystemCall& call) {
 #ifdef SYS_rename
-  if (call.number == SYS_rename) arguments = {0, arguments[0], 0, arguments[1]};
-  is_rename |= call.number == SYS_rename;
+  if (call.number == SYS_rename) return std::array<uint64_t, 6>{0, call.arguments[0], 0, call.arguments[1]};
 #endif
 #ifdef SYS_renameat  // arm64 has this call, but not the previous one.
-  is_rename |= call.number == SYS_renameat;
+  if (call.number == SYS_renameat) return call.arguments;
 #endif
-  if (!is_rename) return false;
+  return call.number == SYS_renameat2 ? std::optional(call.arguments) : std::nullopt;
+}
+
+bool is_transient_lookup(uint64_t thread_id, const SystemCall& call, const std::string& name) {
+  if (const auto* creating = std::ranges::find(kCreatingCalls, call.number, &CreatingCall::number);
+      creating != kCreatingCalls.end()) {
+    return read_split_path(thread_id, call.arguments[creating->new_path_index]).second == name;
+  }
+  const auto rename_arguments = get_rename_arguments(call);
+  if (!rename_arguments) return false;
+  const std::array<uint64_t, 6>& arguments = *rename_arguments;
   const auto source = read_split_path(thread_id, arguments[1]);
   const auto target = read_split_path(thread_id, arguments[3]);
   const bool is_move = static_cast<int>(arguments[0]) != static_cast<int>(arguments[2]) || source.first != target.first;
@@ -196,6 +200,19 @@ Task<bool> is_submitting_io(uint64_t thread_id, Semaphore& workers) {
 Task<bool> is_in_syncfs(uint64_t thread_id, Semaphore& workers) {
   static constexpr std::array<int64_t, 1> kNumbers{SYS_syncfs};
   return is_in_call(thread_id, kNumbers, workers);
+}
+
+Task<bool> may_be_renaming(uint64_t thread_id, std::string source_name, std::string target_name, Semaphore& workers) {
+  const std::optional<SystemCall> call = co_await wait_for_system_call(thread_id, workers);
+  const auto arguments = call ? get_rename_arguments(*call) : std::nullopt;
+  if (!arguments) co_return !call;
+  co_return co_await run_on_worker(workers, [thread_id, arguments = *arguments, source_name, target_name] {
+    const auto may_match = [&](uint64_t address, const std::string& expected_name) {
+      const std::string name = read_split_path(thread_id, address).second;
+      return name.empty() || name == expected_name;
+    };
+    return may_match(arguments[1], source_name) && may_match(arguments[3], target_name);
+  });
 }
 
 Task<bool> is_in_unmount(uint64_t thread_id, Semaphore& workers) {

@@ -26,6 +26,11 @@ NodeId DirectoryNodes::find_node(const Location& location) const {
   return entry == nodes_by_location_.end() ? 0 : entry->second;
 }
 
+std::optional<DirectoryNodes::Location> DirectoryNodes::find_location(NodeId node) const {
+  const auto entry = nodes_.find(node);
+  return entry == nodes_.end() ? std::nullopt : std::optional(entry->second.location);
+}
+
 NodeId DirectoryNodes::get_shared_node(InodeId directory) const {
   if (directory == root_inode_) return kRootNode;
   const auto alias = aliases_.find(directory);

@@ -50,6 +50,8 @@ class DirectoryNodes {
   bool contains(NodeId node) const { return node == kRootNode || nodes_.contains(node); }
   // Returns the node of the last reply or rename for `location`, or 0.
   NodeId find_node(const Location& location) const;
+  // Returns the location of the last reply or rename for `node`.
+  std::optional<Location> find_location(NodeId node) const;
   // Returns the node that replies give to `directory`.
   NodeId get_shared_node(InodeId directory) const;
   // True unless the kernel has no entry of `directory`, or certainly has it under `parent`.

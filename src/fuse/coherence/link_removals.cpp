@@ -9,8 +9,6 @@ namespace {
 
 // Exited threads and unused inodes leave their entries behind.
 constexpr size_t kMaxEntryCount = 65536;
-// A thread that has computed for longer since its reply has left the call.
-constexpr Duration kMaxCpuTimeInCall = 20ms;
 
 }  // namespace
 
@@ -48,8 +46,7 @@ std::optional<uint32_t> LinkRemovals::find_required_count(const proto::Attribute
 
 // The reply has woken the thread, which does not sleep again before the subtraction.
 bool LinkRemovals::is_subtracted(const Removal& removal) {
-  const ThreadStatus status = get_thread_status(removal.thread);
-  return status.state != ThreadStatus::State::kRunnable || status.cpu_time - kMaxCpuTimeInCall > removal.reply_cpu_time;
+  return has_run_since_reply(get_thread_status(removal.thread), removal.reply_cpu_time.value_or(0s));
 }
 
 }  // namespace dcfs::fuse

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fuse/coherence/caller.h"
+#include "fuse/coherence/directory_timeouts.h"
 #include "fuse/coherence/kernel_ownerships.h"
 #include "fuse/coherence/nested_mounts.h"
 #include "fuse/coherence/page_cache.h"
@@ -27,6 +28,7 @@ struct MountState {
         nested_mounts(file_system, nodes, file_locations, notifier, channel.get_mount_point()),
         truncations(file_system, channel, sizes),
         pages(file_system, channel, notifier, sizes, truncations, std::move(memory)),
+        directory_timeouts(file_system, channel.get_descriptor(), nodes, ownerships, pages),
         split_io_tracker(
             file_system, [this](InodeId inode) { return notifier.try_wait_for_write_calls(inode); },
             [&channel] { return channel.is_delaying_requests(); }) {}
@@ -59,6 +61,7 @@ struct MountState {
   Truncations truncations;
   TruncationGuard truncation_guard;
   PageCache pages;
+  DirectoryTimeouts directory_timeouts;
   SplitIoTracker split_io_tracker;
 };
 

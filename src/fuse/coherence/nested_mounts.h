@@ -41,6 +41,10 @@ class NestedMounts {
   // For each GETATTR of a directory, which a path walk sends before it takes the next entry from the kernel's cache.
   // Relocates the protected entries in `directory` that another client has moved.
   Task<> prepare_walk(NodeId directory, pid_t thread);
+  // True if check_lookup() fails a name in `directory` for the threads that have not called prepare_walk().
+  bool needs_each_walk(NodeId directory) const {
+    return vacated_entries_.lower_bound({directory, ""}) != vacated_entries_.lower_bound({directory + 1, ""});
+  }
   // For each LOOKUP, with its result. Returns the errno that must replace its reply, or 0.
   Task<int> check_lookup(Location location, Result<InodeId> found, pid_t thread);
   // Returns the inode of the kernel's entry at `location` if that is a mount point and no directory, and otherwise 0.

@@ -58,6 +58,12 @@ class PageCache : public KernelCache {
   void record_cached_pages(InodeId inode, Range range, bool is_writable) override;
   void record_absent_pages(InodeId inode, Range range) override { records_.remove_pages(inode, range); }
 
+  // Tells the supervisor whether the kernel may have attributes of the directory `node` with a timeout.
+  void set_directory_cached(uint64_t node, bool is_cached) {
+    records_.set_directory_cached(node, is_cached);
+    if (is_cached) publish_deadline();
+  }
+
  private:
   // The pages of closed files are inaccessible, so their invalidations leave the other notifier threads to open files.
   static constexpr uint64_t kMaxClosedFileInvalidationCount = 4;

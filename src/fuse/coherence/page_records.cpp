@@ -9,10 +9,16 @@ Range get_range(const SupervisorMemory::Record& record) { return {record.begin, 
 
 }  // namespace
 
-void PageRecords::set_open(InodeId inode, bool is_open) {
-  if (is_open) {
-    open_file_indexes_.emplace(inode, add_record(Kind::kOpenFile, inode, {}));
-  } else if (const auto entry = open_file_indexes_.extract(inode)) {
+void PageRecords::set_open(InodeId inode, bool is_open) { set_node_record(Kind::kOpenFile, inode, is_open); }
+
+void PageRecords::set_directory_cached(uint64_t node, bool is_cached) {
+  set_node_record(Kind::kDirectory, node, is_cached);
+}
+
+void PageRecords::set_node_record(Kind kind, uint64_t node, bool exists) {
+  if (exists) {
+    node_indexes_.emplace(node, add_record(kind, node, {}));
+  } else if (const auto entry = node_indexes_.extract(node)) {
     erase_record(entry.mapped());
   }
 }

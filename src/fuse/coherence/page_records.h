@@ -25,6 +25,7 @@ class PageRecords {
   explicit PageRecords(std::unique_ptr<SupervisorMemory> memory) : memory_(std::move(memory)) {}
 
   void set_open(InodeId inode, bool is_open);
+  void set_directory_cached(uint64_t node, bool is_cached);
   void add_pages(InodeId inode, Range range, bool is_writable);
   void remove_pages(InodeId inode, Range range);
   // Returns the parts of `range` in which the kernel may have writable pages.
@@ -34,12 +35,13 @@ class PageRecords {
  private:
   using Kind = SupervisorMemory::RecordKind;
 
+  void set_node_record(Kind kind, uint64_t node, bool exists);
   // Returns the index of the record.
   size_t add_record(Kind kind, InodeId inode, Range range);
   void erase_record(size_t index);
 
   const std::unique_ptr<SupervisorMemory> memory_;
-  std::unordered_map<InodeId, size_t> open_file_indexes_;
+  std::unordered_map<uint64_t, size_t> node_indexes_;            // Of the open files and the cached directories.
   std::map<std::pair<InodeId, uint64_t>, size_t> page_indexes_;  // By the end of each range. The ranges are disjoint.
   std::vector<size_t> unused_indexes_;                           // Below `next_index_`.
   size_t next_index_ = 0;

@@ -12,17 +12,16 @@ constexpr size_t kMaxThreadCount = 16384;
 std::optional<RenameDetector::Source> RenameDetector::record_lookup(pid_t thread,
                                                                     const DirectoryNodes::Location& location,
                                                                     InodeId inode) {
-  if (first_lookups_.size() >= kMaxThreadCount) older_lookups_ = std::exchange(first_lookups_, {});
-  if (auto older = older_lookups_.extract(thread)) first_lookups_.insert(std::move(older));
-  Source& first = first_lookups_.try_emplace(thread, location, inode).first->second;
-  if (first.location != location) return first;
-  first.inode = inode;
-  return std::nullopt;
+  Sequence& sequence = get_sequence(thread);
+  if (sequence.latest.location != location) sequence.previous = std::move(sequence.latest);
+  sequence.latest = {location, inode};
+  return inode != 0 && sequence.previous.inode == inode ? std::optional(sequence.previous) : std::nullopt;
 }
 
-void RenameDetector::record_attribute_request(pid_t thread) {
-  first_lookups_.erase(thread);
-  older_lookups_.erase(thread);
+RenameDetector::Sequence& RenameDetector::get_sequence(pid_t thread) {
+  if (sequences_.size() >= kMaxThreadCount) older_sequences_ = std::exchange(sequences_, {});
+  if (auto older = older_sequences_.extract(thread)) sequences_.insert(std::move(older));
+  return sequences_[thread];
 }
 
 }  // namespace dcfs::fuse

@@ -3,6 +3,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "common/units.h"
 #include "fuse/coherence/directory_nodes.h"
 
 namespace dcfs::fuse {
@@ -11,7 +12,7 @@ namespace dcfs::fuse {
 //
 // The kernel derives a rename's result from its two lookups, between which another client can rename. If they give one
 // node, it returns 0 without a request. A path walk sends GETATTR before each LOOKUP, so only a rename looks up two
-// names in a row.
+// names in a row, unless DirectoryTimeouts has let the kernel skip requests.
 class RenameDetector {
  public:
   struct Source {
@@ -19,17 +20,29 @@ class RenameDetector {
     InodeId inode = 0;  // 0 if the lookup has failed.
   };
 
-  // Returns the source if `location` is a rename's target.
+  // Returns the thread's lookup of the previous name in its sequence, if that has found `inode` too.
   std::optional<Source> record_lookup(pid_t thread, const DirectoryNodes::Location& location, InodeId inode);
-  void record_attribute_request(pid_t thread);
+  // For a request that cannot come between the two lookups of a rename.
+  void start_sequence(pid_t thread, TimePoint time) { get_sequence(thread) = {.start_time = time}; }
+  TimePoint get_start_time(pid_t thread) { return get_sequence(thread).start_time; }
+  // Tells that the result of record_lookup() belongs to an earlier system call.
+  void discard_source(pid_t thread) { get_sequence(thread).previous = {}; }
 
  private:
   friend class StateSerializer;
 
-  // The first name that each thread has looked up since its last GETATTR, with the latest result for that name.
-  std::unordered_map<pid_t, Source> first_lookups_;
+  // The last two names that a thread has looked up since start_time, with the latest result for each.
+  struct Sequence {
+    Source previous;
+    Source latest;
+    TimePoint start_time;
+  };
+
+  Sequence& get_sequence(pid_t thread);
+
+  std::unordered_map<pid_t, Sequence> sequences_;
   // A thread that exits leaves its entry behind, so the entries age through this map.
-  std::unordered_map<pid_t, Source> older_lookups_;
+  std::unordered_map<pid_t, Sequence> older_sequences_;
 };
 
 }  // namespace dcfs::fuse

@@ -60,20 +60,24 @@ Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::L
     co_await state_.pages.prepare_entry_reply(attributes);
     raised_size = co_await state_.sizes.increase_kernel_size(node);
   }
+  Duration timeout{};
   if (S_ISDIR(attributes.mode())) {
     lookup.required_node = state_.nested_mounts.find_protected_node(node);
     state_.nested_mounts.record_reply(lookup.thread);
+    // The creation of an entry can sleep before it starts the timeout.
+    const bool has_entry = nodes_.find_node(location) == node;
     node = nodes_.add_reference(node, location, lookup);
+    if (has_entry) timeout = state_.directory_timeouts.grant_entry_timeout(location, node, lookup.thread);
   } else {
     state_.file_locations.set_inode(location, node);
   }
-  reply_with_node(request, node, std::move(attributes), raised_size);
+  reply_with_node(request, node, std::move(attributes), raised_size, timeout);
 }
 
 void NamespaceOperations::reply_with_node(Request& request, NodeId node, proto::Attributes attributes,
-                                          std::optional<uint64_t> raised_size) {
+                                          std::optional<uint64_t> raised_size, Duration timeout) {
   state_.add_reference(node, attributes, request.get_caller().pid, raised_size);
-  if (!request.reply_entry(attributes, node)) state_.remove_references(node, 1);
+  if (!request.reply_entry(attributes, node, timeout)) state_.remove_references(node, 1);
 }
 
 Task<Status> NamespaceOperations::look_up_internal_name(Request& request, InodeId inode) {
@@ -86,6 +90,8 @@ Task<Status> NamespaceOperations::look_up_internal_name(Request& request, InodeI
 }
 
 Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std::string name) {
+  DirectoryTimeouts& timeouts = state_.directory_timeouts;
+  timeouts.record_request(request.get_caller().pid);
   if (const auto inode = InodeOpener::parse_internal_name(name); inode && is_own_thread(request.get_caller().pid))
     co_return co_await look_up_internal_name(request, *inode);
   const DirectoryNodes::Location location{directory, std::move(name)};
@@ -113,8 +119,14 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
   const auto source = state_.renames.record_lookup(request.get_caller().pid, location, inode);
   link_removals_.record_lookup(request.get_caller().pid, attributes);
   DCFS_CO_RETURN_IF_ERROR(attributes);
-  if (source && source->inode == attributes->inode_id()) {
-    co_return co_await reply_with_rename_target(request, source->location, location, *attributes);
+  if (S_ISDIR(attributes->mode())) timeouts.record_lookup(location, inode);
+  if (!timeouts.may_have_skipped_requests(state_.renames.get_start_time(request.get_caller().pid))) {
+    if (source)
+      co_return co_await reply_with_rename_target(request, source->location, location, *attributes,
+                                                  /*is_certain=*/true);
+  } else if (const auto possible_source =
+                 co_await find_possible_source(request.get_caller().pid, source, location, inode)) {
+    co_return co_await reply_with_rename_target(request, *possible_source, location, *attributes, /*is_certain=*/false);
   }
   DirectoryNodes::Lookup lookup{.thread = request.get_caller().pid};
   if (S_ISDIR(attributes->mode()) && nodes_.may_need_move(attributes->inode_id(), directory)) {
@@ -124,12 +136,35 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
   co_return {};
 }
 
+// `previous` can be from an earlier call, and a rename sends no LOOKUP for a source with a timeout.
+Task<std::optional<DirectoryNodes::Location>> NamespaceOperations::find_possible_source(
+    pid_t thread, std::optional<RenameDetector::Source> previous, const DirectoryNodes::Location& target,
+    InodeId inode) {
+  std::set<DirectoryNodes::Location> sources = state_.directory_timeouts.list_old_locations(inode);
+  if (previous) sources.insert(previous->location);
+  sources.erase(target);
+  if (sources.empty() || thread == 0 || is_own_thread(thread)) co_return std::nullopt;
+  for (const DirectoryNodes::Location& source : sources) {
+    if (co_await may_be_renaming(thread, source.name, target.name, inspection_workers_)) co_return source;
+  }
+  state_.renames.discard_source(thread);
+  co_return std::nullopt;
+}
+
+Task<Status> NamespaceOperations::restart_path_walk(Request& request, DirectoryNodes::Location location) {
+  co_await state_.directory_timeouts.suspend_until_expired();
+  const Status error = make_error(ErrorCode::kStaleInode, "entry {} may be the target of a rename", location.name);
+  if (const int error_number = co_await state_.nested_mounts.check_lookup(location, error, request.get_caller().pid))
+    request.reply_errno(error_number);
+  co_return error;
+}
+
 // An error or an alias makes the kernel send the rename, which the shard decides atomically.
 Task<Status> NamespaceOperations::reply_with_rename_target(Request& request, DirectoryNodes::Location source,
                                                            DirectoryNodes::Location target,
-                                                           proto::Attributes attributes) {
+                                                           proto::Attributes attributes, bool is_certain) {
   // If the source is gone, a target would turn ENOENT into EEXIST. Callers without an id may be two different threads.
-  if (request.get_caller().pid != 0) {
+  if (is_certain && request.get_caller().pid != 0) {
     DCFS_CO_RETURN_IF_ERROR(
         co_await file_system_.lookup(nodes_.get_inode(source.parent), source.name, RemoteWrites::kIgnored));
   }
@@ -143,6 +178,7 @@ Task<Status> NamespaceOperations::reply_with_rename_target(Request& request, Dir
       co_return {};
     }
   }
+  if (!is_certain) co_return co_await restart_path_walk(request, target);
   nodes_.record_replacement(target);
   const NodeId alias = nodes_.add_private_alias(attributes.inode_id());
   reply_with_node(request, alias, std::move(attributes));
@@ -150,10 +186,14 @@ Task<Status> NamespaceOperations::reply_with_rename_target(Request& request, Dir
 }
 
 Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, fuse_file_info file) {
+  DirectoryTimeouts& timeouts = state_.directory_timeouts;
+  timeouts.record_request(request.get_caller().pid);
+  // Walks that use the timeout skip prepare_walk(), so that must have seen the same version.
+  const uint64_t cacheable_version = timeouts.find_cacheable_version(node);
   nodes_.record_use(node, request.get_caller().pid);
   if (nodes_.contains(node)) co_await state_.nested_mounts.prepare_walk(node, request.get_caller().pid);
   const InodeId inode = nodes_.get_inode(node);
-  state_.renames.record_attribute_request(request.get_caller().pid);
+  state_.renames.start_sequence(request.get_caller().pid, get_time());
   // KernelNotifier asks only for the known size or the ownership, and other clients wait for it.
   const bool is_notifier =
       (state_.sizes.get_size(inode) || state_.ownerships.is_updating(node)) && is_own_thread(request.get_caller().pid);
@@ -164,6 +204,7 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
     if (auto removed = state_.ownerships.find_as_removed(node)) result = *std::move(removed);
   }
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
+  if (S_ISDIR(attributes.mode())) co_await timeouts.wait_for_outdated_entries(node, attributes);
   if (const auto count = link_removals_.find_required_count(attributes, request.get_caller().pid)) {
     // These need the size in the kernel, and show no count. stat(2) takes that even from a discarded reply.
     if (is_notifier || (file.fh != 0 && state_.sizes.may_need_lowering(inode))) {
@@ -188,7 +229,10 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   if (file.fh != 0) state_.sizes.record_page_reader(inode, request.get_caller().pid);
   if (node == inode) state_.sizes.prepare_reply(attributes, request.get_caller().pid, raised_size);
   state_.ownerships.record_reply(node, attributes);
-  request.reply_attributes(attributes);
+  const bool is_cacheable = cacheable_version == attributes.version() && !state_.nested_mounts.needs_each_walk(node);
+  request.reply_attributes(
+      attributes,
+      is_cacheable ? timeouts.grant_attribute_timeout(node, cacheable_version, request.get_caller().pid) : 0s);
   co_return {};
 }
 
@@ -312,6 +356,7 @@ Task<Status> NamespaceOperations::create_inode(Request& request, NodeId director
 }
 
 Task<Status> NamespaceOperations::create_link(Request& request, NodeId node, NodeId directory, std::string name) {
+  state_.renames.start_sequence(request.get_caller().pid, get_time());
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
     auto attributes = co_await file_system_.link(nodes_.get_inode(node), nodes_.get_inode(directory), name,
@@ -335,13 +380,19 @@ Task<Status> NamespaceOperations::remove_directory(Request& request, NodeId dire
 
 Task<Status> NamespaceOperations::remove_entry(Request& request, NodeId directory, std::string name,
                                                bool is_directory) {
-  DCFS_CO_ASSIGN_OR_RETURN(const auto removal, co_await link_removals_.begin_removal(request.get_caller().pid));
+  std::shared_ptr<void> removal;
+  if (!is_directory) {
+    DCFS_CO_ASSIGN_OR_RETURN(removal, co_await link_removals_.begin_removal(request.get_caller().pid));
+  }
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_removal(directory, name));
     const Status status = co_await file_system_.remove(nodes_.get_inode(directory), name, is_directory,
                                                        authorizer.get_preconditions(), make_caller(request, state_));
     if (status.is_ok()) state_.file_locations.set_inode({directory, name}, 0);
-    if (status.is_ok() && is_directory) nodes_.record_replacement({directory, name});
+    if (status.is_ok() && is_directory) {
+      nodes_.record_replacement({directory, name});
+      state_.directory_timeouts.record_removal({directory, name}, request.get_caller().pid);
+    }
     if (!authorizer.should_repeat(status)) co_return status;
   }
 }
@@ -361,6 +412,7 @@ Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directo
   if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE | RENAME_WHITEOUT)) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
   }
+  state_.renames.start_sequence(request.get_caller().pid, get_time());
   const DirectoryNodes::Location source{source_directory, source_name};
   const DirectoryNodes::Location target{target_directory, target_name};
   proto::Rename::Request rename = make_rename(source, target);
@@ -381,6 +433,7 @@ Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directo
     if (status.is_ok()) {
       nodes_.record_rename(source, target, rename.exchange(), request.get_caller().pid);
       state_.file_locations.record_rename(source, target, rename.exchange());
+      state_.directory_timeouts.record_rename(source, target, rename.exchange(), request.get_caller().pid);
     }
     if (!authorizer.should_repeat(status)) co_return status;
   }

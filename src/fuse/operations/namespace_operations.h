@@ -47,12 +47,19 @@ class NamespaceOperations {
   Task<> reply_with_entry(Request& request, DirectoryNodes::Location location, proto::Attributes attributes,
                           DirectoryNodes::Lookup lookup);
   void reply_with_node(Request& request, NodeId node, proto::Attributes attributes,
-                       std::optional<uint64_t> raised_size = std::nullopt);
+                       std::optional<uint64_t> raised_size = std::nullopt, Duration timeout = {});
   // Replies with `inode` to a LOOKUP of a name that the shard does not have, such as that of InodeOpener.
   Task<Status> look_up_internal_name(Request& request, InodeId inode);
+  // Returns the source if `thread`, which may have skipped requests, may be renaming `inode` to `target`.
+  Task<std::optional<DirectoryNodes::Location>> find_possible_source(pid_t thread,
+                                                                     std::optional<RenameDetector::Source> previous,
+                                                                     const DirectoryNodes::Location& target,
+                                                                     InodeId inode);
+  // For a LOOKUP that may be a rename's second one of an inode. Makes the kernel repeat the call with all its requests.
+  Task<Status> restart_path_walk(Request& request, DirectoryNodes::Location location);
   // For a rename whose target has been found to be the inode of its source.
   Task<Status> reply_with_rename_target(Request& request, DirectoryNodes::Location source,
-                                        DirectoryNodes::Location target, proto::Attributes attributes);
+                                        DirectoryNodes::Location target, proto::Attributes attributes, bool is_certain);
   proto::Rename::Request make_rename(const DirectoryNodes::Location& source,
                                      const DirectoryNodes::Location& target) const;
   Task<Status> create_inode(Request& request, NodeId directory, std::string name, NewInode inode);

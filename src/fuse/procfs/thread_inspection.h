@@ -27,6 +27,11 @@ ThreadStatus get_thread_status(uint64_t thread_id);
 Duration get_thread_cpu_time(uint64_t thread_id);
 // For a thread that a reply has woken. It sleeps interruptibly only after it has used that reply.
 bool has_applied_reply(pid_t thread);
+// True if a thread that a reply has woken at `reply_cpu_time` has since slept in any way, or left its system call.
+inline bool has_run_since_reply(const ThreadStatus& status, Duration reply_cpu_time) {
+  constexpr Duration kMaxCpuTimeInCall = 20ms;
+  return status.state != ThreadStatus::State::kRunnable || status.cpu_time - kMaxCpuTimeInCall > reply_cpu_time;
+}
 
 // True if a fatal signal is pending, or has made the thread begin to exit.
 bool is_thread_killed(uint64_t thread_id);

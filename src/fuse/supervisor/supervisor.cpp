@@ -14,6 +14,7 @@
 #include "common/timeouts.h"
 #include "fuse/coherence/parallel_invalidation.h"
 #include "fuse/procfs/descriptor_table.h"
+#include "fuse/transport/notifications.h"
 #include "fuse/transport/superblock_error.h"
 #include "fuse/upgrade/inherited_mount.h"
 
@@ -70,6 +71,9 @@ Status enforce_deadlines(int device, int lifetime, SupervisorMemory& memory, con
   };
   const auto invalidate_pages = [&](const std::function<bool()>& is_cancelled) -> Status {
     DCFS_RETURN_IF_ERROR(memory.update_mapping());
+    for (const SupervisorMemory::Record& record : memory.get_records()) {
+      if (record.kind == SupervisorMemory::RecordKind::kDirectory) invalidate_attributes(device, record.node_id);
+    }
     invalidate_in_parallel(device, list_pages_of_open_files(memory), is_cancelled);
     return {};
   };

@@ -21,12 +21,13 @@ class SupervisorMemory {
   struct alignas(4096) Header {
     uint64_t magic;
     uint64_t version;
-    // Of CLOCK_MONOTONIC. From then on, the supervisor invalidates the pages of the open files.
+    // Of CLOCK_MONOTONIC. From then on, the supervisor invalidates the pages of the open files, and the attributes of
+    // the directories.
     std::atomic<TimePoint> invalidation_deadline;
     std::atomic<uint64_t> change_count;  // Incremented before each change of a record.
   };
 
-  enum class RecordKind : uint8_t { kUnused, kOpenFile, kCleanPages, kWritablePages };
+  enum class RecordKind : uint8_t { kUnused, kOpenFile, kCleanPages, kWritablePages, kDirectory };
 
   // The other fields change only while `kind` is kUnused.
   struct Record {

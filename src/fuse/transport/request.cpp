@@ -23,15 +23,16 @@ std::vector<gid_t> Request::list_caller_groups() const {
   return groups;
 }
 
-bool Request::reply_entry(const proto::Attributes& attributes, fuse_ino_t node) {
+bool Request::reply_entry(const proto::Attributes& attributes, fuse_ino_t node, Duration timeout) {
   fuse_entry_param entry = make_entry(attributes);
   entry.ino = node;
+  entry.entry_timeout = std::chrono::duration<double>(timeout).count();
   return fuse_reply_entry(release(), &entry) == 0;
 }
 
-void Request::reply_attributes(const proto::Attributes& attributes) {
+void Request::reply_attributes(const proto::Attributes& attributes, Duration timeout) {
   const struct stat status = make_stat(attributes);
-  fuse_reply_attr(release(), &status, kNoCaching);
+  fuse_reply_attr(release(), &status, std::chrono::duration<double>(timeout).count());
 }
 
 void Request::reply_data(const BufferChain& data) {

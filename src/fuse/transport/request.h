@@ -11,14 +11,14 @@
 #include "client/types/posix_types.h"
 #include "common/buffer.h"
 #include "common/status.h"
+#include "common/units.h"
 #include "proto/metadata.pb.h"
 
 namespace dcfs::fuse {
 
 // One request from the kernel, which gets exactly one reply: destruction fails it if it has none.
 //
-// Replies allow the kernel to cache neither entries nor attributes. Its caches cannot expire with a lease, so they
-// would go on serving a mount whose daemon is paused.
+// The kernel caches an entry or attributes only for the `timeout` of their reply, which comes from DirectoryTimeouts.
 class Request {
  public:
   explicit Request(fuse_req_t request) : request_(request) {}
@@ -41,8 +41,8 @@ class Request {
   // 0 is success.
   void reply_errno(int error_number) { fuse_reply_err(release(), error_number); }
   // Returns false if the kernel no longer waits for the reply, and so takes no reference to `node`.
-  bool reply_entry(const proto::Attributes& attributes, fuse_ino_t node);
-  void reply_attributes(const proto::Attributes& attributes);
+  bool reply_entry(const proto::Attributes& attributes, fuse_ino_t node, Duration timeout = {});
+  void reply_attributes(const proto::Attributes& attributes, Duration timeout = {});
   void reply_bytes(std::string_view bytes) { fuse_reply_buf(release(), bytes.data(), bytes.size()); }
   void reply_data(const BufferChain& data);
 

@@ -90,7 +90,10 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
   // The protected entries are read from the mount tables again.
   void transfer_record(NestedMounts& mounts) { transfer(mounts.vacated_entries_, mounts.current_threads_); }
 
-  void transfer_record(RenameDetector& renames) { transfer(renames.first_lookups_, renames.older_lookups_); }
+  void transfer_record(RenameDetector& renames) { transfer(renames.sequences_, renames.older_sequences_); }
+  void transfer_record(RenameDetector::Sequence& sequence) {
+    transfer(sequence.latest.location, sequence.latest.inode, sequence.previous);
+  }
   void transfer_record(RenameDetector::Source& source) { transfer(source.location, source.inode); }
 
   void transfer_record(CachedSizes& sizes) {

@@ -5,8 +5,10 @@ import errno
 import multiprocessing
 import os
 import signal
+import statistics
 import time
 from functools import partial
+from pathlib import Path
 
 import pytest
 from harness import Cluster, wait_until
@@ -176,3 +178,21 @@ def test_exactly_one_mount_moves_each_cached_directory(mounts):
         lambda mount: [try_move(mount / str(index)) for index in range(40)], [[mount] for mount in mounts]
     )
     assert list(map(sum, zip(*results, strict=True))) == [1] * 40
+
+
+def test_a_repeated_path_walk_sends_few_requests_for_its_directories(cluster):
+    mount = cluster.mount()
+    path = mount / "a/b/c/d/e/f/g/file"
+    path.parent.mkdir(parents=True)
+    path.touch()
+
+    def count_replies():
+        text = Path(f"/proc/{cluster.mount_processes[mount].pid}/io").read_text()
+        return int(text.partition("syscw:")[2].split()[0])
+
+    def count_replies_to_stat():
+        initial_count = count_replies()
+        path.stat()
+        return count_replies() - initial_count
+
+    assert statistics.median(count_replies_to_stat() for _ in range(200)) == 2
