@@ -14,7 +14,14 @@ Task<Result<proto::Attributes>> change_attributes(OpenFile& file, const proto::S
   if (const Range hole = Range::from_proto(request.punch_hole()).intersect({0, kMaxFileSize}); !hole.is_empty()) {
     co_await file.pages.invalidate(file.inode, hole.expand_to_blocks());
   }
+  std::shared_ptr<MetadataClient::AttributeChange> change;
+  if (!changes_contents(request) && !file.pipeline.is_empty() && !file.range_locks.contains(is_any_range_lock)) {
+    file.may_have_set_id_bits |= get_set_id_bits(request.permissions()) != 0;
+    change = std::make_shared<MetadataClient::AttributeChange>(request, guard);
+    file.pipeline.seal_with_change(change);
+  }
   DCFS_CO_RETURN_IF_ERROR(co_await file.sync());
+  if (auto result = change ? std::move(change->result) : std::nullopt) co_return *std::move(result);
   while (file.range_locks.contains(is_any_range_lock)) co_await file.range_locks.wait_for_existing(is_any_range_lock);
   // Appends rely on the size that came with the lease. The next grant brings the new one, whatever happens here.
   if (request.has_size() || request.has_minimum_size()) file.leases.clear();

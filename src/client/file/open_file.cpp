@@ -47,7 +47,7 @@ void OpenFile::fail_handles(const Status& cause) {
 bool OpenFile::may_overlay_writes() const {
   if (needs_recovery_check()) return false;
   if (pipeline.is_empty() && !range_locks.contains(is_write_lock)) return true;
-  return session.is_valid() && !pipeline.is_release_sent();
+  return session.is_valid() && !pipeline.is_release_sent() && !pipeline.is_change_sent();
 }
 
 Task<Status> OpenFile::wait_until_overlay_allowed() {

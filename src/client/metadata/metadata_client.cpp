@@ -374,12 +374,23 @@ bool MetadataClient::try_queue_release(InodeId inode, const proto::LeaseOrder& o
   return true;
 }
 
-Task<Result<proto::Changes>> MetadataClient::commit(const proto::Commit::Request& request) {
+Task<Result<proto::Changes>> MetadataClient::commit(proto::Commit::Request request,
+                                                    std::weak_ptr<AttributeChange> change) {
   ShardSession& session = sessions_.get_session(request.inode_id());
+  std::optional<MetadataCache::Bypass> bypass;
+  if (const auto included = change.lock(); included && session.has_feature(features::kAttributeChangeInCommit)) {
+    bypass.emplace(cache_, request.inode_id());
+    *request.mutable_attribute_change() = included->request;
+    *request.mutable_attribute_change()->mutable_header()->mutable_deadline() =
+        session.make_fixed_deadline(included->guard);
+  }
   DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await session.mutate<proto::Commit>(request, kNoTimeout));
   session.observe_term(response.term());
   cache_.apply_changes(response.changes(),
                        [&](InodeId, InodeContents& contents) { assign_extents(contents.extents, request.extents()); });
+  if (const auto included = change.lock(); included && response.is_attribute_change_applied()) {
+    DCFS_CO_ASSIGN_OR_RETURN(included->result, find_changed_attributes(response.changes(), request.inode_id()));
+  }
   co_return response.changes();
 }
 

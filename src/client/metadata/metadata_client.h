@@ -4,6 +4,13 @@
 #include "client/types/file_types.h"
 #include "common/scope_exit.h"
 
+namespace dcfs::features {
+
+// Commit.attribute_change.
+inline constexpr Feature kAttributeChangeInCommit{4};
+
+}  // namespace dcfs::features
+
 namespace dcfs::client {
 
 // The committed state of a file range at one version.
@@ -27,6 +34,13 @@ class MetadataClient {
   struct ChangedInode {
     proto::Attributes attributes;
     bool is_size_watched = false;  // By another session.
+  };
+
+  // A change that a commit may include, which saves its own log entry.
+  struct AttributeChange {
+    proto::SetAttributes::Request request;
+    MutationGuard guard;
+    std::optional<proto::Attributes> result;  // Set if the commit has applied it.
   };
 
   MetadataClient(SessionTable& sessions, MetadataCache& cache) : sessions_(sessions), cache_(cache) {}
@@ -65,7 +79,7 @@ class MetadataClient {
   // other files. Returns false, and does nothing, if that could release the read lease too.
   bool try_queue_release(InodeId inode, const proto::LeaseOrder& order);
   // Retries until the shard answers.
-  Task<Result<proto::Changes>> commit(const proto::Commit::Request& request);
+  Task<Result<proto::Changes>> commit(proto::Commit::Request request, std::weak_ptr<AttributeChange> change = {});
 
   // Returns the attribute `name`, or all names if `name` is unset.
   Task<Result<proto::GetExtendedAttributes::Response>> get_extended_attributes(InodeId inode,

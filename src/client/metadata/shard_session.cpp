@@ -151,6 +151,14 @@ ShardSession::Pin ShardSession::pin_writes(InodeId inode, StripeId first_id) {
   return {this, [this, position = write_pins_.emplace(inode, first_id)](const void*) { write_pins_.erase(position); }};
 }
 
+proto::RequestDeadline ShardSession::make_fixed_deadline(MutationGuard guard) {
+  proto::RequestHeader header;
+  pending_requests_.add(header, revocation_index_, /*opens_inode=*/false);
+  pending_requests_.set_deadline(header, std::move(guard));
+  pending_requests_.erase(header.request_id());
+  return header.deadline();
+}
+
 Task<Status> ShardSession::close() {
   is_closed_ = true;
   tasks_.cancel();

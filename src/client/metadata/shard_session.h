@@ -130,6 +130,9 @@ class ShardSession {
   // Keeps the stripe id ranges from `first_id` on open, and the write leases on `inode` in spite of a recall, for as
   // long as the client's writes advance.
   Pin pin_writes(InodeId inode, StripeId first_id);
+  // For a change inside another request. No renewal extends this deadline.
+  proto::RequestDeadline make_fixed_deadline(MutationGuard guard);
+  bool has_feature(Feature feature) const { return context_.cluster.get_map().has_feature(feature); }
   // Ends the session for good.
   Task<Status> close();
 

@@ -167,6 +167,12 @@ void WritePipeline::seal_and_release(const proto::LeaseOrder& order) {
   start_commits();
 }
 
+void WritePipeline::seal_with_change(std::weak_ptr<MetadataClient::AttributeChange> change) {
+  seal();
+  change_ = std::move(change);
+  change_batch_count_ = finished_batch_count_ + batches_.size();
+}
+
 Task<Status> WritePipeline::flush(bool may_time_out) {
   seal();
   const TimePoint start = get_time();
@@ -181,7 +187,7 @@ Task<Status> WritePipeline::flush(bool may_time_out) {
 
 Task<Status> WritePipeline::wait_for_release() {
   const TimePoint start = get_time();
-  while (is_releasing()) DCFS_CO_RETURN_IF_ERROR(co_await wait_for_progress(start));
+  while (is_releasing() || is_change_sent_) DCFS_CO_RETURN_IF_ERROR(co_await wait_for_progress(start));
   co_return Status();
 }
 
@@ -200,7 +206,7 @@ void WritePipeline::discard_unstored_writes(const Status& cause) {
 
 void WritePipeline::abort(const Status& cause) {
   commit_task_.cancel();
-  is_committing_ = is_release_sent_ = false;
+  is_committing_ = is_release_sent_ = is_change_sent_ = false;
   release_.reset();
   discard(cause);
 }
@@ -341,8 +347,9 @@ Task<Status> WritePipeline::commit_stored_batches() {
   if (release_ && batch_count == batches_.size()) *request.mutable_release_write_leases() = *release_;
 
   is_release_sent_ = request.has_release_write_leases();
-  const auto changes = co_await context_.metadata.commit(request);
-  is_release_sent_ = false;
+  is_change_sent_ = !change_.expired() && batch_count > 0 && finished_batch_count_ + batch_count == change_batch_count_;
+  const auto changes = co_await context_.metadata.commit(request, is_change_sent_ ? change_ : decltype(change_)());
+  is_release_sent_ = is_change_sent_ = false;
   if (changes.get_code() == ErrorCode::kRangeClosed) {
     store_again(batch_count);
     co_return Status();

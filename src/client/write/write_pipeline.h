@@ -52,10 +52,12 @@ class WritePipeline {
   void seal();
   // Releases the write leases up to `order` with the last commit. Nothing may be inserted while is_releasing().
   void seal_and_release(const proto::LeaseOrder& order);
+  // Like seal(). The last commit of the writes so far includes `change`, if that still exists.
+  void seal_with_change(std::weak_ptr<MetadataClient::AttributeChange> change);
   // Waits until the writes so far are committed or lost. If `may_time_out`, fails once the shard is unreachable or no
   // stripe progresses. The writes are then kept.
   Task<Status> flush(bool may_time_out);
-  // Waits for the end of seal_and_release().
+  // Waits for the end of seal_and_release(), and while is_change_sent().
   Task<Status> wait_for_release();
   // Like abort(), but still releases the leases. Does nothing while a commit is in progress.
   void discard_unstored_writes(const Status& cause);
@@ -66,6 +68,8 @@ class WritePipeline {
   bool is_releasing() const { return release_.has_value(); }
   // True while the commit with that release is in flight, so that another client may have the leases already.
   bool is_release_sent() const { return is_release_sent_; }
+  // True while a commit with a change of attributes is in flight, which overlay_attributes() would hide.
+  bool is_change_sent() const { return is_change_sent_; }
   // True until the writes that seal() has sealed are committed.
   bool is_flushing() const { return finished_batch_count_ < urgent_batch_count_; }
   bool overlaps(Range range) const;
@@ -139,6 +143,9 @@ class WritePipeline {
   std::vector<proto::Stripe> abandoned_stripes_;  // Since the last commit.
   bool is_committing_ = false;
   bool is_release_sent_ = false;
+  bool is_change_sent_ = false;
+  std::weak_ptr<MetadataClient::AttributeChange> change_;
+  uint64_t change_batch_count_ = 0;  // `change_` follows this many finished batches.
   uint64_t urgent_batch_count_ = 0;  // The commits up to this many finished batches are not delayed.
   TimePoint next_commit_time_ = TimePoint::min();
 

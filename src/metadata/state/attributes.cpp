@@ -74,6 +74,12 @@ bool has_capabilities(const KeyValueReader& state, const proto::Attributes& attr
 Status set_attributes(Update& update, const proto::SetAttributes::Request& request) {
   const auto read_target = changes_contents(request) ? read_regular_file : read_inode;
   DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_target(update.get_state(), request.inode_id()));
+  DCFS_RETURN_IF_ERROR(change_attributes(update, inode, request));
+  update.publish_inode(inode);
+  return {};
+}
+
+Status change_attributes(Update& update, proto::InodeRecord& inode, const proto::SetAttributes::Request& request) {
   DCFS_RETURN_IF_ERROR(check_preconditions(request.preconditions(), inode));
   if (changes_contents(request)) {
     DCFS_RETURN_IF_ERROR(change_contents(update, inode, request));
@@ -85,7 +91,6 @@ Status set_attributes(Update& update, const proto::SetAttributes::Request& reque
     update.erase(make_capabilities_key(request.inode_id()));
     attributes.set_extended_attribute_count(attributes.extended_attribute_count() - 1);
   }
-  update.publish_inode(inode);
   return {};
 }
 

@@ -5,6 +5,7 @@
 
 #include "cluster/attribute_changes.h"
 #include "codec/stripe_layout.h"
+#include "metadata/state/attributes.h"
 #include "metadata/state/extents.h"
 #include "metadata/state/sessions.h"
 #include "metadata/state/stripes.h"
@@ -104,6 +105,13 @@ Extents clip_to_unchanged_bytes(const Update& update, const proto::InodeRecord& 
   return clipped;
 }
 
+bool try_change_attributes(Update& update, proto::InodeRecord& inode, const proto::Commit::Request& request) {
+  return request.has_attribute_change() && !changes_contents(request.attribute_change()) &&
+         is_range_leased(read_write_leases(update.get_state(), update.get_session_id(), request.inode_id()),
+                         kWholeFile) &&
+         change_attributes(update, inode, request.attribute_change()).is_ok();
+}
+
 Status commit_writes(Update& update, const proto::Commit::Request& request) {
   DCFS_RETURN_IF_ERROR(check_not_revoked(update.get_state(), request.header(), request.inode_id()));
   DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_regular_file(update.get_state(), request.inode_id()));
@@ -113,7 +121,9 @@ Status commit_writes(Update& update, const proto::Commit::Request& request) {
   write_extents(update, inode, stripes, request.extents());
   if (request.change_time_ns() != 0) {
     apply_write_times(request.modification_time_ns(), request.change_time_ns(), *inode.mutable_attributes());
-    update.publish_inode(inode, inode.attributes().change_time_ns());
+    const bool is_changed = try_change_attributes(update, inode, request);
+    update.get_outcome().set_is_attribute_change_applied(is_changed);
+    update.publish_inode(inode, is_changed ? update.get_time_ns() : inode.attributes().change_time_ns());
     return {};
   }
   if (!request.extents().empty()) {

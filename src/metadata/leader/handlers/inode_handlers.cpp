@@ -66,6 +66,14 @@ void record_commit_progress(Leadership& leadership, const proto::Commit::Request
   }
 }
 
+// A commit is repeated for any time, and waits neither for a claim nor for a confirmation that the call still waits.
+bool may_change_attributes(const Leadership& leadership, const proto::Commit::Request& request) {
+  const proto::RequestDeadline& deadline = request.attribute_change().header().deadline();
+  return deadline.term() == leadership.term && !deadline.is_abandoned() &&
+         get_time().time_since_epoch() / 1ns < std::min(deadline.time_ns(), deadline.confirmation_time_ns()) &&
+         !leadership.claims.has_claim(request.inode_id(), ClaimMode::kExclusive);
+}
+
 Task<> hold_claim([[maybe_unused]] Claim claim, Duration duration) { co_await sleep_for(duration); }
 
 Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
@@ -202,11 +210,14 @@ Response<proto::AnnounceSize> handle_request(Leadership& leadership, const proto
 // So it waits for nothing, and its claim only keeps read leases from being granted meanwhile.
 Response<proto::Commit> handle_request(Leadership& leadership, const proto::Commit::Request& request) {
   const Claim claim = leadership.claims.enqueue(request.inode_id(), ClaimMode::kUpdate);
-  auto response = make_changes_response<proto::Commit>(co_await run_mutation(leadership, request.header(), [&] {
+  const Result<proto::Outcome> outcome = co_await run_mutation(leadership, request.header(), [&] {
     proto::ShardCommand command = make_command(request.header());
     *command.mutable_commit() = request;
+    if (!may_change_attributes(leadership, request)) command.mutable_commit()->clear_attribute_change();
     return leadership.propose(std::move(command));
-  }));
+  });
+  auto response = make_changes_response<proto::Commit>(outcome);
+  if (response.is_ok()) response->set_is_attribute_change_applied(outcome->is_attribute_change_applied());
   if (response.is_ok()) response->set_term(leadership.term);
   if (response.is_ok() && !request.extents().empty()) record_commit_progress(leadership, request);
   co_return response;

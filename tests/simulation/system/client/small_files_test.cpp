@@ -1,0 +1,68 @@
+// The round trips that small files take, and the coherence of what saves them.
+#include <sys/stat.h>
+
+#include "simulation/system/support/test_client.h"
+
+namespace dcfs {
+namespace {
+
+Task<> store_version(Task<Result<proto::Attributes>> creation, uint64_t& version) {
+  version = (co_await creation)->version();
+}
+
+class SmallFilesTest : public testing::Test {
+ protected:
+  SmallFilesTest() {
+    change_.set_inode_id(inode_);
+    change_.set_permissions(0600);
+    change_.set_modification_time_ns(7);
+    EXPECT_TRUE(first_.write(file_.handle, 0, "data").is_ok());
+  }
+
+  Result<proto::Attributes> apply_change() {
+    return first_.run([&](FileSystem& files) { return files.set_attributes(change_); });
+  }
+  proto::Attributes look_up_remotely(const std::string& name = "file") {
+    return *second_.run([&](FileSystem& files) { return files.lookup(kRootInode, name); });
+  }
+  std::string read_remotely(InodeId inode) { return second_.read(second_.open(inode, {}), 0, kMiB); }
+  template <typename Function>
+  Duration measure_duration(Function function) {
+    return second_.run([&](FileSystem& files) -> Task<Duration> {
+      const TimePoint start_time = get_time();
+      EXPECT_TRUE((co_await function(files)).is_ok());
+      co_return get_time() - start_time;
+    });
+  }
+
+  SimulatedCluster cluster_{make_small_stripe_options(1)};
+  TestClient first_{cluster_};
+  TestClient second_{cluster_};
+  const CreatedFile file_ = first_.create("file");
+  const InodeId inode_ = file_.attributes.inode_id();
+  proto::SetAttributes::Request change_;
+};
+
+TEST_F(SmallFilesTest, AnAttributeChangeSharesTheCommitOfBufferedWrites) {
+  EXPECT_EQ(apply_change()->version(), file_.attributes.version() + 1);
+  EXPECT_EQ(look_up_remotely().mode(), S_IFREG | 0600);
+  EXPECT_EQ(look_up_remotely().modification_time_ns(), 7);
+  EXPECT_EQ(read_remotely(inode_), "data");
+}
+
+TEST_F(SmallFilesTest, AFailedPreconditionOfAnAttributeChangeKeepsTheWrites) {
+  change_.mutable_preconditions()->add_ownerships()->set_inode_id(inode_);
+  EXPECT_EQ(apply_change().get_code(), ErrorCode::kPreconditionFailed);
+  EXPECT_TRUE(first_.sync(file_.handle).is_ok());
+  EXPECT_EQ(look_up_remotely().mode(), file_.attributes.mode());
+  EXPECT_EQ(read_remotely(inode_), "data");
+}
+
+TEST_F(SmallFilesTest, ALateCommitLeavesTheAttributeChangeToItsOwnRequest) {
+  cluster_.get_simulator().set_network_delay(40ms, 40ms);
+  EXPECT_EQ(apply_change()->version(), file_.attributes.version() + 2);
+  EXPECT_EQ(look_up_remotely().modification_time_ns(), 7);
+}
+
+}  // namespace
+}  // namespace dcfs
