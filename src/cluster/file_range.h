@@ -10,6 +10,9 @@
 
 namespace dcfs {
 
+// Lookups and listings can include the extent of a file up to this size.
+inline constexpr uint64_t kMaxSmallFileSize = uint64_t{1} << 20;
+
 inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 62;
 inline constexpr uint64_t kUnboundedEnd = std::numeric_limits<uint64_t>::max();
 

@@ -9,7 +9,7 @@ constexpr uint64_t kBytesPerEntry = 128;
 constexpr uint64_t kBytesPerExtent = 224;
 
 uint64_t estimate_size(const InodeContents& contents) {
-  return contents.entries.size() * kBytesPerEntry + contents.name_bytes +
+  return (contents.entries.size() * kBytesPerEntry + contents.name_bytes) * (contents.listing ? 2 : 1) +
          (contents.extents.get_interval_count() + contents.covered.get_run_count()) * kBytesPerExtent;
 }
 
@@ -91,6 +91,12 @@ void MetadataCache::insert(const Request& request, const proto::LeasedAttributes
     slot.contents = {};
     if (attributes.size() == 0) slot.contents.covered.add(kWholeFile);
   }
+  if (leased.has_only_extent() && attributes.version() == slot.attributes.version()) {
+    const proto::Extent& extent = leased.only_extent();
+    slot.contents.extents.assign({0, extent.length()},
+                                 {std::make_shared<proto::Stripe>(extent.stripe()), extent.stripe_offset()});
+    slot.contents.covered.add(kWholeFile);
+  }
   if (update && attributes.version() == slot.attributes.version()) update(inode, slot.contents);
   update_charge(slot);
   evict_excess();
@@ -108,6 +114,7 @@ void MetadataCache::apply_changes(const proto::Changes& changes, const ContentsU
     }
     report_change(attributes.inode_id());
     slot.attributes = attributes;
+    slot.contents.listing.reset();
     if (update) update(attributes.inode_id(), slot.contents);
     update_charge(slot);
   }

@@ -35,6 +35,8 @@ struct InodeContents {
   std::string listed_through;                        // `entries` has all names up to this one, in listing order.
   bool has_all_entries = false;
   uint64_t name_bytes = 0;  // Of `entries`.
+  // The result of ReadDirectory, without attributes, if it has only one page.
+  std::optional<std::vector<proto::ReadDirectory::Entry>> listing;
   ExtentMap extents;
   RangeSet covered;  // Where a gap in `extents` is a hole.
 

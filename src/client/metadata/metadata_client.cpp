@@ -15,6 +15,9 @@ constexpr size_t kMaxPrefetchedEntryCount = 8192;
 // Attributes are most of a listing's cost. The cache would not hold many more, so a listing that no lookup follows goes
 // on without them.
 constexpr uint64_t kMaxUnusedAttributeCount = 32768;
+constexpr Duration kExtentPrefetchDuration = 1s;
+// If more inodes of a cached listing are missing, a new listing costs less than their lookups.
+constexpr int kMaxMissingInodeCount = 2;
 constexpr size_t kMaxNameLength = 255;
 // A lookup starts over if its inode is replaced and purged between its two steps.
 constexpr int kMaxLookupAttempts = 4;
@@ -37,6 +40,16 @@ MetadataCache::ContentsUpdate make_entry_update(InodeId directory, const std::st
 
 void add_listing(InodeContents& contents, const std::string& after_name, const proto::ReadDirectory::Response& page) {
   for (const auto& entry : page.entries()) contents.set_entry(entry.name(), entry.inode_id());
+  if (after_name.empty() && page.is_last()) {
+    auto& listing = contents.listing.emplace();
+    listing.reserve(page.entries_size());
+    for (const auto& entry : page.entries()) {
+      proto::ReadDirectory::Entry& copy = listing.emplace_back();
+      copy.set_name(entry.name());
+      copy.set_inode_id(entry.inode_id());
+      copy.set_file_type(entry.file_type());
+    }
+  }
   if (after_name != contents.listed_through) return;
   if (!page.entries().empty()) contents.listed_through = page.entries().rbegin()->name();
   contents.has_all_entries |= page.is_last();
@@ -68,6 +81,7 @@ Task<Result<proto::Attributes>> MetadataClient::lookup_once(InodeId directory, c
     proto::Lookup::Request request;
     request.set_directory_id(directory);
     request.set_name(name);
+    request.set_with_extents(get_time() < extent_prefetch_end_time_);
     DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await pending.get_session().query<proto::Lookup>(request));
     inode = response.inode_id();
     cache_.insert(pending, response.directory(), make_entry_update(directory, name, *inode));
@@ -168,8 +182,22 @@ Task<Result<proto::Attributes>> MetadataClient::read_attributes(proto::GetAttrib
   }
 }
 
+std::optional<DirectoryPage> MetadataClient::find_cached_listing(InodeId directory) {
+  const auto* cached = cache_.find(directory);
+  if (cached == nullptr || !cached->contents.listing || may_be_changing(cached->attributes)) return std::nullopt;
+  DirectoryPage page{.entries = *cached->contents.listing, .is_last = true};
+  const auto is_missing = [&](const proto::ReadDirectory::Entry& entry) {
+    return get_owner_shard(entry.inode_id()) == get_owner_shard(directory) && cache_.find(entry.inode_id()) == nullptr;
+  };
+  if (std::ranges::count_if(page.entries, is_missing) > kMaxMissingInodeCount) return std::nullopt;
+  return page;
+}
+
 Task<Result<DirectoryPage>> MetadataClient::read_directory(InodeId directory, const std::string& after_name,
                                                            uint32_t max_entry_count) {
+  if (auto page =
+          after_name.empty() && max_entry_count == kEntriesPerPage ? find_cached_listing(directory) : std::nullopt)
+    co_return *std::move(page);
   const MetadataCache::Request pending(cache_, directory);
   proto::ReadDirectory::Request request;
   request.set_directory_id(directory);
@@ -177,6 +205,7 @@ Task<Result<DirectoryPage>> MetadataClient::read_directory(InodeId directory, co
   request.set_max_entry_count(max_entry_count);
   if (std::exchange(listed_directory_, directory) != directory || after_name.empty()) unused_attribute_count_ = 0;
   request.set_with_attributes(unused_attribute_count_ < kMaxUnusedAttributeCount);
+  request.set_with_extents(get_time() < extent_prefetch_end_time_);
   unused_attribute_count_ += max_entry_count;
   DCFS_CO_ASSIGN_OR_RETURN(auto response, co_await pending.get_session().query<proto::ReadDirectory>(request));
   cache_.insert(pending, response.directory(),
@@ -194,6 +223,7 @@ std::optional<ExtentSnapshot> MetadataClient::find_cached_extents(InodeId inode,
   const auto* cached = cache_.find(inode);
   if (cached == nullptr) return std::nullopt;
   const uint64_t size = cached->attributes.size();
+  if (size > 0 && size <= kMaxSmallFileSize) extent_prefetch_end_time_ = get_time() + kExtentPrefetchDuration;
   const uint64_t covered_end = cached->contents.covered.find_run(range.begin).end;
   if (covered_end < std::min(range.end, size)) range.end = align_down(covered_end, kBlockSize);
   if (range.is_empty()) return std::nullopt;

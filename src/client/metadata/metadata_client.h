@@ -111,6 +111,7 @@ class MetadataClient {
   }
   bool may_be_changing(const proto::Attributes& cached) const;
   Task<Result<proto::Attributes>> read_attributes(proto::GetAttributes::Request request, Duration timeout);
+  std::optional<DirectoryPage> find_cached_listing(InodeId directory);
   Task<> prefetch_entries(InodeId directory);
   Task<Result<proto::Attributes>> lookup_once(InodeId directory, const std::string& name, RemoteWrites remote_writes);
 
@@ -124,6 +125,8 @@ class MetadataClient {
   // The entries of the latest listing since a lookup in its directory.
   InodeId listed_directory_ = 0;
   uint64_t unused_attribute_count_ = 0;
+  // Lookups and listings ask for extents until then, because this client has been reading small files.
+  TimePoint extent_prefetch_end_time_ = TimePoint::min();
   bool is_prefetching_ = false;  // Concurrent lookups would otherwise all list the same page.
 };
 

@@ -17,8 +17,19 @@ namespace {
 // A listing that waits for the disk, because it was not prefetched, omits the remaining attributes after this time.
 constexpr Duration kMaxColdListingDuration = timeouts::kRaftHeartbeatInterval;
 
+// A read that could wait for the disk is left to GetExtents.
+void add_only_extent(const KeyValueReader& state, const proto::InodeRecord& inode, proto::LeasedAttributes& leased) {
+  const uint64_t size = inode.attributes().size();
+  if (!leased.has_read_lease() || size > kMaxSmallFileSize || state.needs_prefetch()) return;
+  visit_extents(state, inode, {0, size}, [&](proto::Extent extent) {
+    if (extent.length() == size) *leased.mutable_only_extent() = std::move(extent);
+    return false;
+  });
+}
+
 // Returns nothing if the attributes cannot be had without waiting.
-std::optional<proto::LeasedAttributes> lease_child(Leadership& leadership, InodeId inode_id, SessionId session_id) {
+std::optional<proto::LeasedAttributes> lease_child(Leadership& leadership, InodeId inode_id, SessionId session_id,
+                                                   bool with_extent) {
   if (get_owner_shard(inode_id) != leadership.shard_id || leadership.discarding_inode_ids.contains(inode_id) ||
       leadership.claims.has_claim(inode_id, ClaimMode::kExclusive) ||
       leadership.claims.has_claim(inode_id, ClaimMode::kPreparedEntries) ||
@@ -27,7 +38,9 @@ std::optional<proto::LeasedAttributes> lease_child(Leadership& leadership, Inode
   }
   const auto inode = read_inode(leadership.get_state(), inode_id);
   if (!inode.is_ok()) return std::nullopt;
-  return leadership.lease_attributes(inode->attributes(), session_id);
+  proto::LeasedAttributes leased = leadership.lease_attributes(inode->attributes(), session_id);
+  if (with_extent) add_only_extent(leadership.get_state(), *inode, leased);
+  return leased;
 }
 
 // Returns a claim under which no other session has buffered writes to `range`.
@@ -75,7 +88,7 @@ Response<proto::Lookup> read_state(Leadership& leadership, const proto::Lookup::
   *response.mutable_directory() = leadership.lease_attributes(directory.attributes(), session_id);
   response.set_inode_id(read_entry(leadership.get_state(), request.directory_id(), request.name()).inode_id());
   if (response.inode_id() == 0) co_return response;
-  if (auto child = lease_child(leadership, response.inode_id(), session_id))
+  if (auto child = lease_child(leadership, response.inode_id(), session_id, request.with_extents()))
     *response.mutable_inode() = *std::move(child);
   co_return response;
 }
@@ -182,7 +195,8 @@ Response<proto::ReadDirectory> read_state(Leadership& leadership, const proto::R
   const TimePoint deadline = get_time() + kMaxColdListingDuration;
   for (proto::ReadDirectory::Entry& entry : *response.mutable_entries()) {
     if (get_time() > deadline && leadership.get_state().needs_prefetch()) break;
-    if (auto child = lease_child(leadership, entry.inode_id(), session_id)) *entry.mutable_inode() = *std::move(child);
+    if (auto child = lease_child(leadership, entry.inode_id(), session_id, request.with_extents()))
+      *entry.mutable_inode() = *std::move(child);
   }
   co_return response;
 }

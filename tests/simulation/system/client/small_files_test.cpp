@@ -64,5 +64,27 @@ TEST_F(SmallFilesTest, ALateCommitLeavesTheAttributeChangeToItsOwnRequest) {
   EXPECT_EQ(look_up_remotely().modification_time_ns(), 7);
 }
 
+TEST_F(SmallFilesTest, AReaderOfSmallFilesGetsTheirExtentsWithItsLookups) {
+  const CreatedFile other = first_.create("other");
+  ASSERT_TRUE(first_.write(other.handle, 0, "old").is_ok());
+  for (const FileHandle handle : {file_.handle, other.handle}) ASSERT_TRUE(first_.close(handle).is_ok());
+  cluster_.get_simulator().run_for(100ms);
+  EXPECT_EQ(read_remotely(inode_), "data");
+  const InodeId inode = look_up_remotely("other").inode_id();
+  EXPECT_EQ(measure_duration([&](FileSystem& files) { return files.list_extents(inode); }), 0s);
+  ASSERT_TRUE(first_.write(first_.open(inode, kWritable), 0, "new").is_ok());
+  EXPECT_EQ(read_remotely(inode), "new");
+}
+
+TEST_F(SmallFilesTest, AListingIsCachedUntilAnyClientChangesTheDirectory) {
+  const auto list_root = [](FileSystem& files) { return files.read_directory(kRootInode, ""); };
+  EXPECT_EQ(second_.run(list_root)->entries.size(), 1);
+  EXPECT_EQ(measure_duration(list_root), 0s);
+  second_.create("own");
+  EXPECT_EQ(second_.run(list_root)->entries.size(), 2);
+  first_.create("remote");
+  EXPECT_EQ(second_.run(list_root)->entries.size(), 3);
+}
+
 }  // namespace
 }  // namespace dcfs
