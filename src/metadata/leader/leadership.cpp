@@ -249,7 +249,9 @@ proto::LeasedAttributes Leadership::lease_attributes(const proto::Attributes& at
   // The erasure of discarded extents lowers `allocated_bytes` without a new version.
   const bool is_changing = claims.has_pending_change(inode_id) || discarding_inode_ids.contains(inode_id) ||
                            write_leases.has_other_holder(inode_id, session_id);
-  auto order = is_changing ? std::nullopt : read_leases.grant(inode_id, session_id);
+  auto order = is_changing
+                   ? std::nullopt
+                   : read_leases.grant(inode_id, session_id, /*ignores_contention=*/false, S_ISDIR(attributes.mode()));
   if (!order) return expose_attributes(attributes, session_id);
   record_inode_access(*this, session_id, inode_id);
   proto::LeasedAttributes result;

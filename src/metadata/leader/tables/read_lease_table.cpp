@@ -12,18 +12,20 @@ constexpr size_t kMaxLeaseCount = 600'000;
 // An inode is contended if one mutation recalls kStormRecallCount leases, or two recall any within kContentionPeriod.
 constexpr Duration kContentionPeriod = 1s;
 constexpr size_t kStormRecallCount = 8;
+// A session that reads a contended inode this often between two mutations costs the shard more than its recall would.
+constexpr uint32_t kMaxRefusalCount = 4;
 
 }  // namespace
 
-std::optional<proto::LeaseOrder> ReadLeaseTable::grant(InodeId inode_id, SessionId session_id,
-                                                       bool ignores_contention) {
+std::optional<proto::LeaseOrder> ReadLeaseTable::grant(InodeId inode_id, SessionId session_id, bool ignores_contention,
+                                                       bool is_directory) {
   const std::shared_ptr<Session> session = sessions_.find(session_id);
   if (!session || session->is_expired() || lease_count_ >= kMaxLeaseCount) return std::nullopt;
   if (const auto entry = contention_.find(inode_id); !ignores_contention && entry != contention_.end() &&
                                                      entry->second.suppresses_grants &&
                                                      get_time() < entry->second.expiry) {
     entry->second.last_session_id = session_id;
-    return std::nullopt;
+    if (++entry->second.refusal_counts[session_id] <= kMaxRefusalCount || !is_directory) return std::nullopt;
   }
   const auto [entry, is_new] = leases_by_inode_[inode_id].try_emplace(session_id);
   Lease& lease = entry->second;
@@ -124,6 +126,7 @@ bool ReadLeaseTable::recall_lease(InodeId inode_id, SessionId session_id, Lease&
 void ReadLeaseTable::record_mutation(InodeId inode_id, SessionId requester_id, size_t recall_count) {
   const auto entry = contention_.find(inode_id);
   const bool is_recent = entry != contention_.end() && get_time() < entry->second.expiry;
+  if (is_recent) entry->second.refusal_counts.clear();
   // A session that has the inode to itself lets the suppression run out, and then caches again.
   const bool is_still_shared =
       is_recent && entry->second.suppresses_grants && entry->second.last_session_id != requester_id;

@@ -14,8 +14,10 @@ class ReadLeaseTable {
  public:
   ReadLeaseTable(SessionTable& sessions, InodeSignals& signals) : sessions_(sessions), signals_(signals) {}
 
-  // Refuses if the session has expired, the inode is contended or the table is full.
-  std::optional<proto::LeaseOrder> grant(InodeId inode_id, SessionId session_id, bool ignores_contention = false);
+  // Refuses if the session has expired, the inode is contended or the table is full. A contended directory
+  // still grants leases to its frequent readers.
+  std::optional<proto::LeaseOrder> grant(InodeId inode_id, SessionId session_id, bool ignores_contention = false,
+                                         bool is_directory = false);
   // Recalls the leases of all other sessions. Call it once for each mutation: it also measures contention.
   void recall(InodeId inode_id, SessionId requester_id);
   // Returns 0 if no other session holds a lease.
@@ -41,6 +43,7 @@ class ReadLeaseTable {
     TimePoint expiry;
     bool suppresses_grants = false;
     SessionId last_session_id = 0;  // The last to mutate the inode or to be refused a lease.
+    std::unordered_map<SessionId, uint32_t> refusal_counts = {};  // Since the last mutation.
   };
 
   bool recall_lease(InodeId inode_id, SessionId session_id, Lease& lease);

@@ -86,5 +86,18 @@ TEST_F(SmallFilesTest, AListingIsCachedUntilAnyClientChangesTheDirectory) {
   EXPECT_EQ(second_.run(list_root)->entries.size(), 3);
 }
 
+TEST_F(SmallFilesTest, OccasionalCreatesInADirectoryLeaveMostOfItsLookupsCached) {
+  ASSERT_TRUE(first_.close(file_.handle).is_ok());
+  for (int round = 0; round < 10; ++round) {
+    first_.create(std::to_string(round));
+    int miss_count = 0;
+    for (int index = 0; index < 100; ++index) {
+      cluster_.get_simulator().run_for(5ms);
+      miss_count += measure_duration([](FileSystem& files) { return files.lookup(kRootInode, "file"); }) > 0s;
+    }
+    EXPECT_LE(miss_count, 5);
+  }
+}
+
 }  // namespace
 }  // namespace dcfs
