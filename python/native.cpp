@@ -148,6 +148,11 @@ void define_client(py::module_& module) {
              return std::make_unique<File>(wrap_method(&dcfs::Client::open)(self, path, flags, mode), path, flags,
                                            std::move(get_client));
            })
+      .def("write_file",
+           [](Client& self, Path path, py::handle object, int flags, mode_t mode) {
+             const PinnedBuffer data(object, PyBUF_SIMPLE);
+             wrap_method (&dcfs::Client::write_file)(self, path, data.get_span(), flags, mode);
+           })
       .def("stat",
            [](Client& self, Path path, bool follow_symlinks) {
              return convert_status(wrap_method(&dcfs::Client::stat)(self, path, follow_symlinks));

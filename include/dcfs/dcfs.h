@@ -94,6 +94,9 @@ int dcfs_closedir(dcfs_directory* directory);
 // Opens a regular file. `flags` has an access mode and any of O_CREAT, O_EXCL, O_TRUNC, O_APPEND, O_NOFOLLOW, O_SYNC,
 // O_DSYNC and O_DIRECT. O_DIRECT reads bypass the cache and read-ahead, and need no alignment.
 int dcfs_open(dcfs_client* client, const char* path, int flags, mode_t mode, dcfs_file** file);
+// Like dcfs_open() with O_WRONLY | O_CREAT | O_TRUNC | `flags`, dcfs_write() and dcfs_close(). `flags` is 0 or O_EXCL.
+// A new file of up to 4 MiB takes one metadata commit instead of two.
+int dcfs_write_file(dcfs_client* client, const char* path, const void* data, size_t length, int flags, mode_t mode);
 // Makes the writes durable and releases the lock. Frees `file` whatever the result.
 int dcfs_close(dcfs_file* file);
 // Reads return fewer than `length` bytes only at the end of the file. Writes return `length` or an error, after which

@@ -120,6 +120,9 @@ class Client {
     detail::check_result(dcfs_open(get(), convert_name(path), flags, mode, &file));
     return File(file);
   }
+  void write_file(const std::string& path, std::span<const std::byte> data, int flags = 0, mode_t mode = 0666) const {
+    detail::check_result(dcfs_write_file(get(), convert_name(path), data.data(), data.size(), flags, mode));
+  }
   ReadQueue create_read_queue(size_t depth) const {
     dcfs_read_queue* queue = nullptr;
     detail::check_result(dcfs_create_read_queue(get(), depth, &queue));

@@ -15,7 +15,7 @@ from dcfs._file import File, open_file
 from dcfs._native import Client as NativeClient
 
 if TYPE_CHECKING:
-    from _typeshed import WriteableBuffer
+    from _typeshed import ReadableBuffer, WriteableBuffer
 
 AnyPath: TypeAlias = "str | bytes | os.PathLike[str] | os.PathLike[bytes]"
 BinaryMode = Literal["rb", "wb", "ab", "xb", "r+b", "w+b", "a+b", "x+b"]
@@ -154,6 +154,10 @@ class Client:
     def open_raw(self, path: AnyPath, flags: int = os.O_RDONLY, mode: int = 0o666) -> File:
         """Returns an unbuffered file, for the flags of os.open(). O_DIRECT bypasses the cache and read-ahead."""
         return File(self._get_connection(), _check_path(path), flags, mode)
+
+    def write_file(self, path: AnyPath, data: ReadableBuffer, mode: int = 0o666, *, exclusive: bool = False) -> None:
+        """Like open() with "wb", or "xb" if `exclusive`, write() and close(). It is faster for a small new file."""
+        _call_on_paths(self._native.write_file, [path], data, os.O_EXCL if exclusive else 0, mode)
 
     def read_batch(self, requests: Iterable[tuple[File, WriteableBuffer, int]]) -> list[int]:
         """Fills the buffer of each (file, buffer, offset), concurrently. Returns the byte counts in the same order."""

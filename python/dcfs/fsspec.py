@@ -16,6 +16,7 @@ from pathlib import PurePosixPath
 from typing import IO, Any
 
 import fsspec
+from fsspec.callbacks import NoOpCallback
 from fsspec.compression import compr
 from fsspec.config import apply_config
 from fsspec.core import get_compression
@@ -428,7 +429,26 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
 
     def put_file(self, lpath: Any, rpath: str, *arguments: Any, **options: Any) -> None:
         self._check_distinct_files(lpath, rpath)
-        super().put_file(lpath, rpath, *arguments, **options)
+        is_plain = not self._intrans and not arguments and options.keys() <= {"callback"}
+        if not is_plain or not os.path.isfile(lpath) or os.path.getsize(lpath) > _COPY_BUFFER_SIZE:
+            super().put_file(lpath, rpath, *arguments, **options)
+            return
+        with open(lpath, "rb") as source:
+            data = source.read()
+        callback = options.get("callback") or NoOpCallback()
+        callback.set_size(len(data))
+        self.makedirs(self._parent(os.fspath(rpath)), exist_ok=True)
+        self.pipe_file(rpath, data)
+        callback.relative_update(len(data))
+
+    def pipe_file(self, path: str, value: Any, *arguments: Any, **options: Any) -> None:
+        if self._intrans or arguments or options:
+            super().pipe_file(path, value, *arguments, **options)
+            return
+        path = self._strip_protocol(path)
+        if self.auto_mkdir:
+            self.makedirs(self._parent(path), exist_ok=True)
+        self.client.write_file(path, value)
 
     def _check_distinct_files(self, lpath: Any, rpath: str) -> None:
         """`lpath` may be `rpath` on a mount, and opening the target would then truncate the source."""

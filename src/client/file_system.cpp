@@ -1,5 +1,6 @@
 #include "client/file_system.h"
 
+#include "client/file/complete_file.h"
 #include "client/file/file_pages.h"
 #include "client/file/file_reader.h"
 #include "client/file/file_write.h"
@@ -240,6 +241,14 @@ Task<Result<CreatedFile>> FileSystem::create_file(InodeId directory, std::string
                                                   Caller caller) {
   co_return co_await components_->files.create(directory, name, std::move(inode), flags,
                                                components_->make_guard(std::move(caller)));
+}
+
+Task<Result<proto::Attributes>> FileSystem::create_complete_file(InodeId directory, std::string name, NewInode inode,
+                                                                 Buffer data) {
+  Components& parts = *components_;
+  return client::create_complete_file({parts.sessions, parts.metadata, parts.stripe_ids, parts.write_scheduler},
+                                      directory, std::move(name), std::move(inode), std::move(data),
+                                      parts.make_guard({}));
 }
 
 Task<Result<FileHandle>> FileSystem::open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions,

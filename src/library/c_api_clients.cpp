@@ -1,4 +1,6 @@
 // The C functions that take a client.
+#include <fcntl.h>
+
 #include <algorithm>
 #include <array>
 #include <climits>
@@ -15,6 +17,9 @@ using namespace dcfs;
 using namespace dcfs::library;
 
 namespace {
+
+// A larger file is written in parts, which bounds the memory for its copy.
+constexpr size_t kMaxCompleteFileSize = 4 * kMiB;
 
 // It has no destructor, because exit handlers make calls after those of the thread have run.
 thread_local std::array<char, size_t{2} * PATH_MAX> error_message;
@@ -137,6 +142,30 @@ int dcfs_get_usage(dcfs_client* client, const char* path, uint64_t* byte_count, 
 int dcfs_mkdir(dcfs_client* client, const char* path, mode_t mode) {
   return call_on_path(client, path, {}, [&](PathOperations& paths) {
     return paths.create_inode(path, S_IFDIR | (mode & (ACCESSPERMS | S_ISVTX)));
+  });
+}
+
+int dcfs_write_file(dcfs_client* client, const char* path, const void* data, size_t length, int flags, mode_t mode) {
+  return call_on_object(client, [&]() -> Status {
+    DCFS_RETURN_IF_ERROR(check_buffer(data, length));
+    if (flags & ~O_EXCL) return make_error(ErrorCode::kInvalidArgument, "flags are {:#o}, expected 0 or O_EXCL", flags);
+    const std::span bytes(static_cast<const uint8_t*>(data), length);
+    // A write can clear the set-id bits.
+    if (length <= kMaxCompleteFileSize && (mode & (S_ISUID | S_ISGID)) == 0) {
+      const Buffer copy = length == 0 ? Buffer() : Buffer::copy_from(bytes);
+      DCFS_ASSIGN_OR_RETURN(const bool is_created, run_on_path(client, path, [&](PathOperations& paths) {
+                              return paths.try_create_complete_file(path, mode, copy);
+                            }));
+      if (is_created) return {};
+    }
+    flags |= O_WRONLY | O_CREAT | O_TRUNC;
+    DCFS_ASSIGN_OR_RETURN(const OpenedFile opened, run_on_path(client, path, [&](PathOperations& paths) {
+                            return paths.open_file(path, flags, mode);
+                          }));
+    library::File file(client->connection, opened, flags);
+    const Status write_status = file.write(bytes);
+    const Status close_status = file.close();
+    return write_status.is_ok() ? close_status : write_status;
   });
 }
 

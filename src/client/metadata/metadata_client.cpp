@@ -293,6 +293,7 @@ Task<Result<MetadataClient::CreatedInode>> MetadataClient::create_inode(InodeId 
   request.set_symlink_target(inode.symlink_target);
   request.set_device_number(inode.device_number);
   request.set_acquire_write_lease(acquire_write_lease);
+  request.mutable_extents()->Add(inode.extents.begin(), inode.extents.end());
   *request.mutable_preconditions() = inode.preconditions;
 
   const auto change = record_entry_change(directory, /*inode=*/0);

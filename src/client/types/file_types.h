@@ -39,7 +39,8 @@ struct NewInode {
   uint32_t group_id = 0;
   std::string symlink_target;
   uint64_t device_number = 0;
-  proto::Preconditions preconditions;  // On the directory.
+  proto::Preconditions preconditions;       // On the directory.
+  std::vector<proto::Extent> extents = {};  // Of a regular file.
 };
 
 struct OpenFlags {

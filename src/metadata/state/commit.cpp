@@ -14,9 +14,6 @@
 namespace dcfs::metadata {
 namespace {
 
-using StripeRecords = std::map<StripeId, proto::StripeRecord>;
-using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
-
 Status check_extent(const proto::Extent& extent) {
   if (extent.file_offset() > kMaxFileSize - extent.length()) {
     return make_error(ErrorCode::kFileTooLarge, "the extent at file_offset {} ends after the maximum file size {}",
@@ -58,31 +55,6 @@ Status check_new_stripe(const Update& update, StripeId stripe_id, std::optional<
   return {};
 }
 
-// Validates new extents, and returns the records of their stripes.
-Result<StripeRecords> collect_stripes(const Update& update, InodeId inode_id, const Extents& extents) {
-  StripeRecords stripes;
-  std::optional<StripeRange> range;
-  for (const proto::Extent& extent : extents) {
-    DCFS_RETURN_IF_ERROR(check_extent(extent));
-    proto::StripeRecord& record = stripes[extent.stripe().id()];
-    if (!record.has_stripe()) {
-      DCFS_RETURN_IF_ERROR(check_new_stripe(update, extent.stripe().id(), range));
-      *record.mutable_stripe() = extent.stripe();
-      record.set_inode_id(inode_id);
-    }
-    record.set_live_bytes(record.live_bytes() + extent.length());
-    *record.mutable_file_range() = Range::from_proto(extent).enclose(Range::from_proto(record.file_range())).to_proto();
-  }
-  return stripes;
-}
-
-void write_extents(Update& update, proto::InodeRecord& inode, const StripeRecords& stripes, const Extents& extents) {
-  // All references first: an extent may overwrite an earlier one of a stripe that a later one still uses.
-  for (const auto& [stripe_id, record] : stripes) add_stripe(update, record);
-  size_t budget = get_overwrite_budget(update, extents.size());
-  for (const proto::Extent& extent : extents) write_extent(update, inode, extent, budget);
-}
-
 // A stripe is committed once and its extents only ever shrink, so bytes that are still in a source stripe are
 // unchanged. If a writer has fragmented the range meanwhile, the bytes beyond the budget stay in their sources.
 Extents clip_to_unchanged_bytes(const Update& update, const proto::InodeRecord& inode,
@@ -115,10 +87,10 @@ bool try_change_attributes(Update& update, proto::InodeRecord& inode, const prot
 Status commit_writes(Update& update, const proto::Commit::Request& request) {
   DCFS_RETURN_IF_ERROR(check_not_revoked(update.get_state(), request.header(), request.inode_id()));
   DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_regular_file(update.get_state(), request.inode_id()));
-  DCFS_ASSIGN_OR_RETURN(const StripeRecords stripes, collect_stripes(update, request.inode_id(), request.extents()));
+  DCFS_ASSIGN_OR_RETURN(StripeRecords stripes, collect_stripes(update, request.extents()));
   DCFS_RETURN_IF_ERROR(check_write_leases(update, request));
   DCFS_RETURN_IF_ERROR(limit_discard_backlog(update, inode));
-  write_extents(update, inode, stripes, request.extents());
+  write_extents(update, inode, std::move(stripes), request.extents());
   if (request.change_time_ns() != 0) {
     apply_write_times(request.modification_time_ns(), request.change_time_ns(), *inode.mutable_attributes());
     const bool is_changed = try_change_attributes(update, inode, request);
@@ -136,6 +108,32 @@ Status commit_writes(Update& update, const proto::Commit::Request& request) {
 }
 
 }  // namespace
+
+Result<StripeRecords> collect_stripes(const Update& update, const Extents& extents) {
+  StripeRecords stripes;
+  std::optional<StripeRange> range;
+  for (const proto::Extent& extent : extents) {
+    DCFS_RETURN_IF_ERROR(check_extent(extent));
+    proto::StripeRecord& record = stripes[extent.stripe().id()];
+    if (!record.has_stripe()) {
+      DCFS_RETURN_IF_ERROR(check_new_stripe(update, extent.stripe().id(), range));
+      *record.mutable_stripe() = extent.stripe();
+    }
+    record.set_live_bytes(record.live_bytes() + extent.length());
+    *record.mutable_file_range() = Range::from_proto(extent).enclose(Range::from_proto(record.file_range())).to_proto();
+  }
+  return stripes;
+}
+
+void write_extents(Update& update, proto::InodeRecord& inode, StripeRecords stripes, const Extents& extents) {
+  // All references first: an extent may overwrite an earlier one of a stripe that a later one still uses.
+  for (auto& [stripe_id, record] : stripes) {
+    record.set_inode_id(inode.attributes().inode_id());
+    add_stripe(update, record);
+  }
+  size_t budget = get_overwrite_budget(update, extents.size());
+  for (const proto::Extent& extent : extents) write_extent(update, inode, extent, budget);
+}
 
 Status commit_extents(Update& update, const proto::Commit::Request& request) {
   if (!request.extents().empty() || request.has_attributes()) {
@@ -157,8 +155,8 @@ Status replace_extents(Update& update, const proto::ShardCommand::ReplaceExtents
   // leader has made sure that no source is pending. No copy becomes pending: together they erase at most one extent
   // for each copy and each source, which the budget covers.
   const Extents extents = clip_to_unchanged_bytes(update, inode, command);
-  DCFS_ASSIGN_OR_RETURN(const StripeRecords stripes, collect_stripes(update, command.inode_id(), extents));
-  write_extents(update, inode, stripes, extents);
+  DCFS_ASSIGN_OR_RETURN(StripeRecords stripes, collect_stripes(update, extents));
+  write_extents(update, inode, std::move(stripes), extents);
   return {};
 }
 

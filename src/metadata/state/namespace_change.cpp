@@ -6,6 +6,7 @@
 
 #include "cluster/ownership.h"
 #include "cluster/volumes.h"
+#include "metadata/state/commit.h"
 #include "metadata/state/write_leases.h"
 
 namespace dcfs::metadata {
@@ -179,9 +180,16 @@ void create_trash_directory(Update& update) {
 }
 
 Status change_namespace(Update& update, const proto::ShardCommand::ChangeNamespace& command) {
+  DCFS_ASSIGN_OR_RETURN(StripeRecords stripes, collect_stripes(update, command.extents()));
   update.get_outcome() = command.outcome();
   DCFS_ASSIGN_OR_RETURN(const proto::NamespaceChange change, admit_change(update, command.change()));
   execute_change(update, change);
+  if (!stripes.empty()) {
+    proto::InodeRecord inode = change.new_inode();
+    write_extents(update, inode, std::move(stripes), command.extents());
+    update.put_inode(inode);
+    *update.get_outcome().mutable_inode() = inode.attributes();
+  }
   if (command.has_decision()) {
     update.put(make_transaction_key(Table::kDecisions, command.decision().id()), command.decision());
   }

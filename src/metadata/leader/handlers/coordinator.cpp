@@ -136,6 +136,7 @@ Task<Result<proto::Outcome>> execute_plan(Leadership& leadership, const proto::R
   proto::ShardCommand command = make_command(header);
   proto::ShardCommand::ChangeNamespace& operation = *command.mutable_change_namespace();
   *operation.mutable_change() = std::move(plan.changes[leadership.shard_id]);
+  *operation.mutable_extents() = std::move(plan.extents);
   *operation.mutable_outcome() = std::move(plan.outcome);
   if (plan.grants_write_lease && operation.change().has_new_inode()) {
     *operation.mutable_write_lease() = leadership.sessions.make_order();

@@ -19,6 +19,10 @@ Status check_new_inode(const proto::CreateInode::Request& request) {
     return make_error(ErrorCode::kNameTooLong, "symlink_target has {} bytes, expected at most {}",
                       request.symlink_target().size(), kMaxSymlinkLength);
   }
+  if (!request.extents().empty() && (!S_ISREG(mode) || request.acquire_write_lease())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "extents need a regular file without a write lease, but mode is {:#o}", mode);
+  }
   if (S_ISLNK(mode) && request.symlink_target().empty()) {
     return make_error(ErrorCode::kNotFound, "symlink_target is empty");
   }
@@ -40,6 +44,10 @@ Task<Result<proto::Outcome>> create_inode(Leadership& leadership, const proto::C
   NamespacePlan plan;
   plan.grants_write_lease = request.acquire_write_lease() && S_ISREG(request.mode()) &&
                             !leadership.volumes.has_reached_byte_limit(parent.attributes().volume_id());
+  plan.extents = request.extents();
+  // The client then creates an empty file, and its request for a write lease decides.
+  if (!plan.extents.empty() && leadership.volumes.has_reached_byte_limit(parent.attributes().volume_id()))
+    co_return Status(ErrorCode::kUnsupported, "a volume at its byte limit takes no new file with extents");
   InodePlacer& placer = leadership.inode_placer;
   ShardId shard_id = leadership.shard_id;
   if (S_ISDIR(request.mode())) shard_id = placer.place_directory(parent.attributes());

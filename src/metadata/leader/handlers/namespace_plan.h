@@ -20,7 +20,8 @@ struct NamespacePlan {
   void add_ownership_checks(const proto::Preconditions& preconditions);
 
   std::map<ShardId, proto::NamespaceChange> changes;
-  bool grants_write_lease = false;  // On the new inode, if it is on the coordinator's shard.
+  bool grants_write_lease = false;                            // On the new inode, if it is on the coordinator's shard.
+  google::protobuf::RepeatedPtrField<proto::Extent> extents;  // Of the new inode, which must be on that shard.
   proto::Outcome outcome;
 };
 

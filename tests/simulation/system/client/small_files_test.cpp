@@ -99,5 +99,29 @@ TEST_F(SmallFilesTest, OccasionalCreatesInADirectoryLeaveMostOfItsLookupsCached)
   }
 }
 
+TEST_F(SmallFilesTest, ACompleteFileSurvivesAPauseAtAnyTimeOfItsCreation) {
+  Simulator& simulator = cluster_.get_simulator();
+  simulator.set_network_delay(1ms, 1ms);
+  const std::string data(200'000, 'x');
+  for (int index = 0; index < 10; ++index) {
+    const std::string name = std::to_string(index);
+    const auto create_file = [&](FileSystem& files) {
+      return files.create_complete_file(kRootInode, name, {.mode = S_IFREG | 0644}, Buffer::copy_from(data));
+    };
+    uint64_t version = 0;
+    first_.spawn([&](FileSystem& files) { return store_version(create_file(files), version); });
+    simulator.run_for(index * 1ms + 500us);
+    first_.get_client().process->pause();
+    simulator.run_for(22s);  // The shard closes the range of stripe ids.
+    first_.get_client().process->resume();
+    simulator.run_for(3s);
+    ASSERT_EQ(version, 1);
+    EXPECT_EQ(first_.run(create_file).get_code(), ErrorCode::kAlreadyExists);
+  }
+  simulator.run_for(1min);  // The servers delete the unreferenced pieces.
+  for (int index = 0; index < 10; ++index)
+    EXPECT_EQ(read_remotely(look_up_remotely(std::to_string(index)).inode_id()), data);
+}
+
 }  // namespace
 }  // namespace dcfs
