@@ -74,4 +74,4 @@ The last was not adopted, because the window's memory would grow with the thread
 
 Each thread has two rebuild connections to every peer, and accepts as many. With 12 threads and 240 servers that is 11,500 sockets per server.
 At first each thread connected in advance only to its share of the peers, which left thousands of handshakes for the start of a rebuild. So
-all threads connect to all peers, and the default stops at 12 threads, which also divides 24 drives evenly. More than 10 were not measured.
+all threads connect to all peers, and the default stopped at 12 threads, which also divides 24 drives evenly. [It is now 32](idle-cores.md).

@@ -4,7 +4,9 @@
 #include "storage/pieces/drive_survey_service.h"
 #include "storage/pieces/inventory_service.h"
 #include "storage/pieces/piece_service.h"
+#include "storage/rebuild/buffer_preallocation.h"
 #include "storage/rebuild/group_task_worker.h"
+#include "storage/rebuild/source_connector.h"
 
 namespace dcfs {
 
@@ -26,9 +28,11 @@ struct StorageService::Components {
       piece_services.emplace_back(endpoints.get_executor(index), threads, index, budget);
     }
     worker.emplace(cluster, threads);
+    source_connector.emplace(cluster, threads);
     inventory_service.emplace(cluster, threads);
     survey_service.emplace(cluster.get_endpoint(), threads);
     heartbeat_sender.emplace(cluster, options, threads, drive_state_change.get_local(), *worker);
+    scope.spawn(storage::preallocate_rebuild_buffers(cluster, options.drives.size()));
   }
 
   StorageOptions options;
@@ -39,9 +43,11 @@ struct StorageService::Components {
   std::deque<ThreadBound<storage::PieceService>> piece_services;
   // These run on the main thread, which has all control connections.
   std::optional<storage::GroupTaskWorker> worker;
+  std::optional<storage::SourceConnector> source_connector;
   std::optional<storage::InventoryService> inventory_service;
   std::optional<storage::DriveSurveyService> survey_service;
   std::optional<storage::HeartbeatSender> heartbeat_sender;
+  TaskScope scope;
 };
 
 Task<Result<std::unique_ptr<StorageService>>> StorageService::start(ClusterClient& cluster, EndpointGroup& endpoints,

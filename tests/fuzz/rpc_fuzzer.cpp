@@ -7,6 +7,7 @@
 #include "fuzz/message_generator.h"
 #include "proto/compaction.pb.h"
 #include "proto/metadata_state.pb.h"
+#include "proto/rebuild.pb.h"
 #include "proto/storage.pb.h"
 #include "proto/volumes.pb.h"
 #include "simulation/system/support/simulated_cluster.h"
@@ -43,8 +44,9 @@ class RequestSender {
                   AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock,
                   ResolveStripes, ListStripes, ListDanglingExtents, GetShardStatistics, InspectInode,
                   PrepareTransaction, FinishTransaction, GetTransactionState, WritePiece, ReadPiece, VerifyPieces,
-                  DeleteStripes, StartGroupTasks, InventorySlots, StoreRebuiltPiece, CopyExtents, CreateVolume,
-                  UpdateVolume, DeleteVolume, ListVolumes, GetShardUsage, SetQuotaShares, SummarizeTrees>();
+                  DeleteStripes, StartGroupTasks, PrepareRebuild, InventorySlots, StoreRebuiltPiece, CopyExtents,
+                  CreateVolume, UpdateVolume, DeleteVolume, ListVolumes, GetShardUsage, SetQuotaShares,
+                  SummarizeTrees>();
     }
     cluster_.get_simulator().run_for(2s);
   }
