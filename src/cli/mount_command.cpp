@@ -92,8 +92,8 @@ Status resume_mount(const std::filesystem::path& config_path, const fuse::Kernel
   const TimePoint deadline =
       std::chrono::steady_clock::now() + timeouts::kNoProgressTimeout +
       fuse_options.io_timeout_extension.value_or(config.is_ok() ? config->file_system.io_timeout_extension : 0s);
-  DCFS_ASSIGN_OR_RETURN(const auto memory, fuse::RestartMemory::attach(UniqueDescriptor(::fcntl(
-                                               inherited.channel.restart_memory_descriptor, F_DUPFD_CLOEXEC, 0))));
+  DCFS_ASSIGN_OR_RETURN(auto memory, fuse::RestartMemory::attach(UniqueDescriptor(
+                                         ::fcntl(inherited.channel.restart_memory_descriptor, F_DUPFD_CLOEXEC, 0))));
   auto client = reconnect_cluster(config_path, fuse_options, inherited, memory.get_header().client_id);
   // An exit fails every open descriptor. But no call can time out or be interrupted during this wait.
   while (!client.is_ok()) {
@@ -105,6 +105,7 @@ Status resume_mount(const std::filesystem::path& config_path, const fuse::Kernel
     std::this_thread::sleep_for(timeouts::kProgressCheckInterval);
     client = reconnect_cluster(config_path, fuse_options, inherited, memory.get_header().client_id);
   }
+  memory = {};  // The channel attaches it again, through the original descriptor.
   ClientRuntime& runtime = **client;
   runtime.start_transfer_threads();
   runtime.get_loop().run_function([&] { runtime.create_file_system(); });
