@@ -21,6 +21,9 @@ gcry_error_t open_cipher(gcry_cipher_hd_t& handle) {
   return gcry_cipher_open(&handle, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_OCB, 0);
 }
 
+// libgcrypt aborts the process if its initialization finds no free descriptor. The dynamic loader has just closed one.
+[[maybe_unused]] const bool kIsInitializedAtLoad = RecordCipher::is_available();
+
 }  // namespace
 
 bool RecordCipher::is_available() {
