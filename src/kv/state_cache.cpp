@@ -67,14 +67,14 @@ StateCache::Record& StateCache::update_record(std::string_view key) {
   return position->second;
 }
 
-WriteBatch StateCache::take_batch() {
+WriteBatch StateCache::take_batch(char prefix) {
   WriteBatch batch;
   for (auto& [key, record] : records_) {
     if (!record.is_dirty) continue;
     if (record.value) {
-      batch.put(add_prefix(state_.get_prefix(), key), *std::move(record.value));
+      batch.put(add_prefix(prefix, key), *std::move(record.value));
     } else if (record.may_be_stored) {
-      batch.erase(add_prefix(state_.get_prefix(), key));
+      batch.erase(add_prefix(prefix, key));
     }
   }
   records_.clear();

@@ -36,7 +36,7 @@ inline std::string get_prefix_end(char prefix) { return {static_cast<char>(prefi
 // the store as one batch: a key that they rewrite is stored once, and one that they create and erase, never.
 class StateCache : public KeyValueTransaction {
  public:
-  explicit StateCache(const PrefixReader& state) : state_(state) {}
+  explicit StateCache(const KeyValueReader& state) : state_(state) {}
 
   std::optional<std::string> get(std::string_view key) const override;
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override;
@@ -47,8 +47,8 @@ class StateCache : public KeyValueTransaction {
 
   // The limits keep the write of a batch to about a millisecond.
   bool is_full() const { return records_.size() >= kMaxRecordCount || byte_count_ >= kMaxByteCount; }
-  // Empties the cache, and returns the updates that the store lacks.
-  WriteBatch take_batch();
+  // Empties the cache, and returns the updates that the store lacks, with `prefix` before each key.
+  WriteBatch take_batch(char prefix);
 
  private:
   static constexpr size_t kMaxRecordCount = 1024;
@@ -62,7 +62,7 @@ class StateCache : public KeyValueTransaction {
 
   Record& update_record(std::string_view key);
 
-  const PrefixReader& state_;
+  const KeyValueReader& state_;
   mutable std::map<std::string, Record, std::less<>> records_;
   mutable size_t byte_count_ = 0;  // Of all values so far, including replaced ones.
 };

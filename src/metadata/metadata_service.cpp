@@ -93,6 +93,10 @@ class ShardStateMachine final : public StateMachine {
     return metadata::apply_command(shard_id_, log_index, parsed_command, transaction, observer_).SerializeAsString();
   }
 
+  KeyValueReader::ReadFunction make_prefetch_function(uint64_t log_index, std::string_view command) const override {
+    return metadata::make_command_prefetch(shard_id_, log_index, command);
+  }
+
   void start_leadership() override {
     leadership_ = std::make_unique<Leadership>(replica_, cluster_,
                                                late_sessions_.get_late_sessions(replica_.get_preceding_term()));

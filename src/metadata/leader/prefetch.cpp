@@ -1,9 +1,38 @@
 #include "metadata/leader/prefetch.h"
 
+#include "cluster/command_fields.h"
+#include "kv/state_cache.h"
 #include "metadata/leader/response_limits.h"
+#include "metadata/state/apply.h"
 #include "metadata/state/extents.h"
 
 namespace dcfs::metadata {
+
+KeyValueReader::ReadFunction make_command_prefetch(ShardId shard_id, uint64_t log_index, std::string_view command) {
+  using Command = proto::ShardCommand;
+  // These are frequent, and a dry run would double their cost.
+  constexpr std::array kSmallOperations{Command::kChangeNamespace,       Command::kGrantWriteLease,
+                                        Command::kAllocateStripeIdCount, Command::kPrepareTransaction,
+                                        Command::kFinishTransaction,     Command::kForgetTransaction,
+                                        Command::kOpenSessionId,         Command::kResumeSessionId};
+  auto parsed = parse_record<Command>(command);
+  if (std::ranges::count(kSmallOperations, parsed.operation_case()) > 0 ||
+      !prepare_logged_command(parsed, {parsed.format_version()}).is_ok()) {
+    return nullptr;
+  }
+  return [shard_id, log_index, parsed = std::move(parsed)](const KeyValueReader& reader) {
+    raft::StateCache discarded_updates(reader);
+    apply_command(shard_id, log_index, parsed, discarded_updates, /*observer=*/nullptr);
+  };
+}
+
+Task<> prefetch_range(const KeyValueReader& state, std::string begin, std::string end, size_t max_count) {
+  if (!state.needs_prefetch()) co_return;
+  co_await state.prefetch([begin, end, max_count](const KeyValueReader& reader) {
+    size_t count = 0;
+    reader.scan(begin, end, [&](std::string_view, std::string_view) { return ++count < max_count; });
+  });
+}
 
 Task<> prefetch_inode(const KeyValueReader& state, InodeId inode_id) {
   return state.prefetch([inode_id](const KeyValueReader& reader) { reader.get(make_key(Table::kInodes, inode_id)); });

@@ -8,6 +8,11 @@
 // of all Raft replicas on the disk. A handler's result never depends on it. See journal/store-prefetch.md.
 namespace dcfs::metadata {
 
+// Returns a dry run of the serialized `command`, or null if that reads only a few records.
+KeyValueReader::ReadFunction make_command_prefetch(ShardId shard_id, uint64_t log_index, std::string_view command);
+
+// Prefetches the first `max_count` records of [begin, end), if `state` needs that.
+Task<> prefetch_range(const KeyValueReader& state, std::string begin, std::string end, size_t max_count);
 Task<> prefetch_inode(const KeyValueReader& state, InodeId inode_id);
 // Also prefetches the directory and the entry's inode.
 Task<> prefetch_entry(const KeyValueReader& state, InodeId directory_id, std::string name);

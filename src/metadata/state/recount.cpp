@@ -28,6 +28,15 @@ ShardRecount::ShardRecount(const KeyValueReader& snapshot, uint64_t log_index) :
   }
 }
 
+KeyValueReader::ReadFunction ShardRecount::make_prefetch_function() const {
+  return [table_index = table_index_, next_key = next_key_](const KeyValueReader& reader) {
+    ShardRecount dry_run(reader, /*log_index=*/0);
+    dry_run.table_index_ = table_index;
+    dry_run.next_key_ = next_key;
+    dry_run.count_next_page();
+  };
+}
+
 bool ShardRecount::count_next_page() {
   const Table table = kCountedTables.at(table_index_);
   const std::string first_key = next_key_.empty() ? make_key(table) : std::exchange(next_key_, {});

@@ -16,6 +16,8 @@ class ShardRecount {
 
   // Returns false once all records are counted.
   bool count_next_page();
+  // Returns a function that reads the records of the next page.
+  KeyValueReader::ReadFunction make_prefetch_function() const;
   // Returns nothing if the snapshot needs no correction.
   std::optional<proto::ShardCommand::CorrectCounters> make_correction() const;
 

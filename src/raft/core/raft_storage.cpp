@@ -291,7 +291,7 @@ void RaftStorage::write_pending_entries() const {
 
 void RaftStorage::write_state() {
   write_pending_entries();
-  WriteBatch batch = state_cache_.take_batch();
+  WriteBatch batch = state_cache_.take_batch(state_.get_prefix());
   batch.put(kAppliedIndexKey, encode_integer(applied_index_));
   store_->write(batch);
 }

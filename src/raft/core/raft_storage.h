@@ -70,6 +70,8 @@ class RaftStorage {
 
   const KeyValueReader& get_state() const { return state_cache_; }
   std::shared_ptr<const KeyValueReader> create_state_snapshot();
+  // Writes the cached updates of the applied state to the store.
+  void write_state();
   char get_state_prefix() const { return state_.get_prefix(); }
   uint64_t get_applied_index() const { return applied_index_; }
   // Lets `update` change the state, and advances the applied index. This needs no sync: a restart applies the log
@@ -104,7 +106,6 @@ class RaftStorage {
   void truncate_log(uint64_t last_index, WriteBatch& batch);
   void set_base(proto::RaftLogBase base);
   void write_pending_entries() const;
-  void write_state();
   void write_durably(const WriteBatch& batch);
 
   std::unique_ptr<KeyValueStore> store_;

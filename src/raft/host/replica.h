@@ -48,6 +48,11 @@ class StateMachine {
 
   // Applies a committed command, deterministically, on every replica. The result goes to the proposer.
   virtual std::string apply(uint64_t log_index, std::string_view command, KeyValueTransaction& transaction) = 0;
+  // Returns a function for KeyValueReader::prefetch() that reads what apply() will, or null if that is a few records.
+  virtual KeyValueReader::ReadFunction make_prefetch_function(uint64_t /*log_index*/,
+                                                              std::string_view /*command*/) const {
+    return nullptr;
+  }
   // Called once this replica leads and has applied every entry of earlier terms.
   virtual void start_leadership() = 0;
   // Called when it stops leading, and before destruction if it leads. Never called from inside one of the state

@@ -446,7 +446,7 @@ void ReplicaDriver::apply_entries() {
   const TimePoint start_time = get_time();
   if (apply_resume_time_ > start_time) return;
   apply_resume_time_.reset();
-  if (exporter_.is_paused()) return;
+  if (exporter_.is_paused() || is_prefetching_) return;
   for (int count = 0; get_applied_index() < core_.get_commit_index(); ++count) {
     if (count == kMaxAppliedEntriesPerStep) return request_step();
     if (count > 0 && get_time() >= start_time + kMaxApplyDuration) {
@@ -455,7 +455,7 @@ void ReplicaDriver::apply_entries() {
     }
     const uint64_t index = get_applied_index() + 1;
     const auto entry = storage_->read_entry(index);
-    if (!entry) return;
+    if (!entry || start_prefetch(index, *entry)) return;
     std::string result;
     storage_->apply_next_entry([&](KeyValueTransaction& transaction) {
       if (entry->has_command()) result = state_machine_->apply(index, entry->command(), transaction);
@@ -467,6 +467,22 @@ void ReplicaDriver::apply_entries() {
       pending_proposals_.pop_front();
     }
   }
+}
+
+bool ReplicaDriver::start_prefetch(uint64_t index, const Entry& entry) {
+  if (index == prefetched_index_ || !entry.has_command() || !get_state().needs_prefetch()) return false;
+  KeyValueReader::ReadFunction function = state_machine_->make_prefetch_function(index, entry.command());
+  if (!function) return false;
+  // A prefetch reads the store, and the keys that it reads depend on the latest values.
+  storage_->write_state();
+  prefetched_index_ = index;
+  is_prefetching_ = true;
+  tasks_.spawn([this, function = std::move(function)]() -> Task<> {
+    co_await get_state().prefetch(function);
+    is_prefetching_ = false;
+    request_step();
+  });
+  return true;
 }
 
 void ReplicaDriver::complete_reads() {

@@ -105,6 +105,8 @@ class ReplicaDriver final : public Replica {
   void stop_serving();
   Outcome track_proposal(uint64_t index);
   void apply_entries();
+  // Returns false if the entry at `index` need not wait for the disk before it is applied.
+  bool start_prefetch(uint64_t index, const Entry& entry);
   void complete_reads();
   void fail_pending_calls();
 
@@ -129,6 +131,8 @@ class ReplicaDriver final : public Replica {
   Duration load_cpu_time_{};
   bool is_step_requested_ = false;
   std::optional<TimePoint> apply_resume_time_;  // Set while a backlog of entries gives way to the thread's other work.
+  uint64_t prefetched_index_ = 0;
+  bool is_prefetching_ = false;
   Condition step_requested_;
   Condition sync_requested_;
   Future<Status> current_sync_;  // Set while no sync runs.

@@ -128,7 +128,7 @@ TEST_P(EitherEngineTest, TransactionsBehaveLikeAnOrderedMap) {
       transaction.erase(key);
       expected.erase(key);
     }
-    if (random() % 5 == 0) store->write(transaction.take_batch());
+    if (random() % 5 == 0) store->write(transaction.take_batch(state.get_prefix()));
 
     const std::string begin = choose_key();
     const std::string end = choose_key();

@@ -5,6 +5,7 @@
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "metadata/leader/background/range_rewrite.h"
+#include "metadata/leader/prefetch.h"
 
 namespace dcfs::metadata {
 namespace {
@@ -31,6 +32,7 @@ class RecordProcessor {
     std::string begin_key = make_key(table_, first_id);
     const std::string end_key = make_key(table_, last_id) + '\0';
     for (size_t record_count = kRecordsPerScan; record_count == kRecordsPerScan;) {
+      co_await prefetch_range(leadership_.get_state(), begin_key, end_key, kRecordsPerScan);
       record_count = 0;
       std::vector<uint64_t> ids;
       leadership_.get_state().scan(std::string(begin_key), end_key, [&](std::string_view key, std::string_view value) {

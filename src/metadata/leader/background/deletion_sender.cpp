@@ -4,6 +4,7 @@
 
 #include "cluster/generation.h"
 #include "common/timeouts.h"
+#include "metadata/leader/prefetch.h"
 #include "proto/storage.pb.h"
 
 namespace dcfs::metadata {
@@ -31,6 +32,8 @@ class DeletionSender {
       std::erase_if(backlogs_,
                     [&](const auto& entry) { return map_.get_servers().find(entry.first)->state() != proto::UP; });
       next_index_ = std::max(next_index_, shard.deletion_head());
+      co_await prefetch_range(leadership_.get_state(), make_key(Table::kDeletions, next_index_),
+                              make_key(Table::kDeletions, shard.deletion_tail()), kMaxEntriesPerStep);
       const bool has_distributed =
           distribute_entries(std::min(shard.deletion_tail(), next_index_ + kMaxEntriesPerStep));
       const uint64_t erased_count = co_await erase_acknowledged_entries(shard.deletion_head());

@@ -64,28 +64,43 @@ void measure_compactions(const KeyValueReader& state, const TargetLayout& target
   }
 }
 
-}  // namespace
-
-uint64_t measure_reclaimable_bytes(const Leadership& leadership) {
-  const ClusterMap& map = leadership.cluster.get_map();
-  if (is_garbage_collection_off(map)) return 0;
-  const proto::ShardRecord shard = read_shard_record(leadership.get_state());
-  // A discard is queued only if it has more extents than one log entry erases.
-  if (shard.discard_count() > 0) return placement::kUnknownSize;
-  Measurement measurement;
-  measure_deletions(leadership.get_state(), shard, measurement);
-  if (const auto target = choose_target_layout(map)) measure_compactions(leadership.get_state(), *target, measurement);
-  return measurement.get_upper_bound();
+// `function` must own what it uses.
+Task<uint64_t> run_measurement(const KeyValueReader& state,
+                               std::function<Measurement(const KeyValueReader&)> function) {
+  if (state.needs_prefetch()) co_await state.prefetch(function);
+  co_return function(state).get_upper_bound();
 }
 
-uint64_t measure_orphan_bytes(const Leadership& leadership) {
-  const KeyValueReader& state = leadership.get_state();
-  Measurement measurement;
+}  // namespace
+
+Task<uint64_t> measure_reclaimable_bytes(const Leadership& leadership) {
+  const ClusterMap& map = leadership.cluster.get_map();
+  if (is_garbage_collection_off(map)) co_return 0;
+  // A discard is queued only if it has more extents than one log entry erases.
+  if (read_shard_record(leadership.get_state()).discard_count() > 0) co_return placement::kUnknownSize;
+  co_return co_await run_measurement(leadership.get_state(),
+                                     [target = choose_target_layout(map)](const KeyValueReader& state) {
+                                       Measurement measurement;
+                                       measure_deletions(state, read_shard_record(state), measurement);
+                                       if (target) measure_compactions(state, *target, measurement);
+                                       return measurement;
+                                     });
+}
+
+Task<uint64_t> measure_orphan_bytes(const Leadership& leadership) {
+  std::vector<InodeId> inode_ids;
   for (const auto& [inode_id, orphan] : leadership.orphans) {
-    if (measurement.is_incomplete()) break;
-    measure_file(state, inode_id, kWholeFile, std::bind_front(sum_raw_shares, std::cref(state)), measurement);
+    if (inode_ids.size() == kMaxRecordCount) co_return placement::kUnknownSize;
+    inode_ids.push_back(inode_id);
   }
-  return measurement.get_upper_bound();
+  co_return co_await run_measurement(leadership.get_state(), [inode_ids](const KeyValueReader& state) {
+    Measurement measurement;
+    for (const InodeId inode_id : inode_ids) {
+      if (measurement.is_incomplete()) break;
+      measure_file(state, inode_id, kWholeFile, std::bind_front(sum_raw_shares, std::cref(state)), measurement);
+    }
+    return measurement;
+  });
 }
 
 }  // namespace dcfs::metadata

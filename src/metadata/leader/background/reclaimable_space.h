@@ -7,8 +7,8 @@
 namespace dcfs::metadata {
 
 // Returns what the queued deletions, discards and compactions free. Files whose last pass failed do not count.
-uint64_t measure_reclaimable_bytes(const Leadership& leadership);
+Task<uint64_t> measure_reclaimable_bytes(const Leadership& leadership);
 // Returns what the unlinked files take.
-uint64_t measure_orphan_bytes(const Leadership& leadership);
+Task<uint64_t> measure_orphan_bytes(const Leadership& leadership);
 
 }  // namespace dcfs::metadata

@@ -9,7 +9,10 @@ namespace {
 Task<std::optional<proto::ShardCommand::CorrectCounters>> find_correction(Replica& replica) {
   const std::shared_ptr<const KeyValueReader> snapshot = replica.create_state_snapshot();
   ShardRecount recount(*snapshot, replica.get_applied_index());
-  while (recount.count_next_page()) co_await yield_now();
+  do {
+    co_await yield_now();
+    if (replica.get_state().needs_prefetch()) co_await replica.get_state().prefetch(recount.make_prefetch_function());
+  } while (recount.count_next_page());
   co_return recount.make_correction();
 }
 

@@ -4,6 +4,7 @@
 #include "metadata/leader/background/reclaimable_space.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/mutation.h"
+#include "metadata/leader/prefetch.h"
 #include "metadata/state/extents.h"
 #include "metadata/state/stripes.h"
 
@@ -96,58 +97,12 @@ std::vector<proto::InodeRecord> list_inodes(const KeyValueReader& state,
   return inodes;
 }
 
-}  // namespace
-
-Response<proto::AllocateStripeIds> handle_request(Leadership& leadership,
-                                                  const proto::AllocateStripeIds::Request& request) {
-  DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome, co_await run_mutation(leadership, request.header(), [&] {
-                             proto::ShardCommand command = make_command(request.header());
-                             command.set_allocate_stripe_id_count(request.count());
-                             return leadership.propose(std::move(command));
-                           }));
-  co_return outcome.stripe_ids();
-}
-
-Response<ResolveStripes> handle_request(Leadership& leadership, const ResolveStripes::Request& request) {
-  for (const StripeId stripe_id : request.stripe_ids()) {
-    if (get_owner_shard(stripe_id) == leadership.shard_id) continue;
-    co_return make_error(ErrorCode::kInvalidArgument, "stripe {} does not belong to shard {}", stripe_id,
-                         leadership.shard_id);
-  }
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
-  const int scan_cost = request.is_background() ? cache_one_range(leadership, request) : 0;
-  const auto [response, open_range_ids, lookup_count] = resolve_stripes(leadership, request);
-  if (request.is_background()) co_await pace_lookups(leadership, scan_cost + lookup_count);
-  if (!request.close_ranges() || open_range_ids.empty()) co_return response;
-  proto::ShardCommand command;
-  command.mutable_close_stripe_ranges()->mutable_ids()->Add(open_range_ids.begin(), open_range_ids.end());
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
-  co_return resolve_stripes(leadership, request).response;
-}
-
-Response<proto::ListStripes> handle_request(Leadership& leadership, const proto::ListStripes::Request& request) {
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
-  const int max_count = request.max_entry_count() == 0 ? kMaxStripesPerResponse
-                                                       : std::min(request.max_entry_count(), kMaxStripesPerResponse);
-  proto::ListStripes::Response response;
-  scan_stripes(leadership, request.after_stripe_id(), [&](const proto::StripeRecord& record) {
-    proto::ListStripes::Entry& entry = *response.add_entries();
-    *entry.mutable_stripe() = record.stripe();
-    entry.set_inode_id(record.inode_id());
-    entry.set_is_pinned(record.live_bytes() == 0);
-    return response.entries_size() < max_count;
-  });
-  co_return response;
-}
-
-Response<proto::ListDanglingExtents> handle_request(Leadership& leadership,
-                                                    const proto::ListDanglingExtents::Request& request) {
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
-  const KeyValueReader& state = leadership.get_state();
+proto::ListDanglingExtents::Response list_dangling_extents(const KeyValueReader& state, ShardId shard_id,
+                                                           const proto::ListDanglingExtents::Request& request) {
   proto::ListDanglingExtents::Response response;
   proto::ListDanglingExtents::Cursor& cursor = *response.mutable_next_cursor() = request.cursor();
   if (!request.has_cursor())
-    cursor.set_last_inode_id(make_sharded_id(leadership.shard_id, read_shard_record(state).last_inode_counter()));
+    cursor.set_last_inode_id(make_sharded_id(shard_id, read_shard_record(state).last_inode_counter()));
   const std::vector<proto::InodeRecord> inodes = list_inodes(state, cursor);
   size_t extent_count = 0;
   for (const proto::InodeRecord& inode : inodes) {
@@ -168,14 +123,87 @@ Response<proto::ListDanglingExtents> handle_request(Leadership& leadership,
     const bool is_page_full = extent_count == kMaxRecordsPerExtentPage;
     cursor.set_inode_id(is_page_full ? inode_id : inode_id + 1);
     cursor.set_file_offset(is_page_full ? Range::from_proto(extents.back()).end : 0);
-    if (is_page_full) co_return response;
+    if (is_page_full) return response;
   }
   if (inodes.size() < kMaxRecordsPerExtentPage) response.clear_next_cursor();
+  return response;
+}
+
+Task<> prefetch_stripe_page(const Leadership& leadership, StripeId after_stripe_id, size_t max_count) {
+  return prefetch_range(leadership.get_state(), make_key(Table::kStripes, after_stripe_id) + '\0',
+                        make_prefix_end(make_key(Table::kStripes)), max_count);
+}
+
+Task<> prefetch_stripes(const Leadership& leadership, const ResolveStripes::Request& request) {
+  std::vector<StripeId> stripe_ids;
+  std::ranges::copy_if(request.stripe_ids(), std::back_inserter(stripe_ids),
+                       [&, live_time = get_live_time(request)](StripeId id) {
+                         return !leadership.stripe_history.is_referenced(id, live_time);
+                       });
+  return leadership.get_state().prefetch([stripe_ids = std::move(stripe_ids)](const KeyValueReader& reader) {
+    for (const StripeId stripe_id : stripe_ids) reader.get(make_key(Table::kStripes, stripe_id));
+  });
+}
+
+}  // namespace
+
+Response<proto::AllocateStripeIds> handle_request(Leadership& leadership,
+                                                  const proto::AllocateStripeIds::Request& request) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome, co_await run_mutation(leadership, request.header(), [&] {
+                             proto::ShardCommand command = make_command(request.header());
+                             command.set_allocate_stripe_id_count(request.count());
+                             return leadership.propose(std::move(command));
+                           }));
+  co_return outcome.stripe_ids();
+}
+
+Response<ResolveStripes> handle_request(Leadership& leadership, const ResolveStripes::Request& request) {
+  for (const StripeId stripe_id : request.stripe_ids()) {
+    if (get_owner_shard(stripe_id) == leadership.shard_id) continue;
+    co_return make_error(ErrorCode::kInvalidArgument, "stripe {} does not belong to shard {}", stripe_id,
+                         leadership.shard_id);
+  }
+  if (leadership.get_state().needs_prefetch()) co_await prefetch_stripes(leadership, request);
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
+  const int scan_cost = request.is_background() ? cache_one_range(leadership, request) : 0;
+  const auto [response, open_range_ids, lookup_count] = resolve_stripes(leadership, request);
+  if (request.is_background()) co_await pace_lookups(leadership, scan_cost + lookup_count);
+  if (!request.close_ranges() || open_range_ids.empty()) co_return response;
+  proto::ShardCommand command;
+  command.mutable_close_stripe_ranges()->mutable_ids()->Add(open_range_ids.begin(), open_range_ids.end());
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+  co_return resolve_stripes(leadership, request).response;
+}
+
+Response<proto::ListStripes> handle_request(Leadership& leadership, const proto::ListStripes::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
+  const int max_count = request.max_entry_count() == 0 ? kMaxStripesPerResponse
+                                                       : std::min(request.max_entry_count(), kMaxStripesPerResponse);
+  co_await prefetch_stripe_page(leadership, request.after_stripe_id(), max_count);
+  proto::ListStripes::Response response;
+  scan_stripes(leadership, request.after_stripe_id(), [&](const proto::StripeRecord& record) {
+    proto::ListStripes::Entry& entry = *response.add_entries();
+    *entry.mutable_stripe() = record.stripe();
+    entry.set_inode_id(record.inode_id());
+    entry.set_is_pinned(record.live_bytes() == 0);
+    return response.entries_size() < max_count;
+  });
   co_return response;
+}
+
+Response<proto::ListDanglingExtents> handle_request(Leadership& leadership,
+                                                    const proto::ListDanglingExtents::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
+  const auto list_page = [shard_id = leadership.shard_id, request](const KeyValueReader& state) {
+    return list_dangling_extents(state, shard_id, request);
+  };
+  if (leadership.get_state().needs_prefetch()) co_await leadership.get_state().prefetch(list_page);
+  co_return list_page(leadership.get_state());
 }
 
 Response<proto::CountStripes> handle_request(Leadership& leadership, const proto::CountStripes::Request& request) {
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
+  co_await prefetch_stripe_page(leadership, request.after_stripe_id(), kMaxStripesPerResponse);
   std::map<GroupId, int> filter_indexes;
   for (int index = 0; index < request.filters_size(); ++index)
     filter_indexes[request.filters(index).group_id()] = index;
@@ -204,8 +232,9 @@ Response<proto::GetShardStatistics> handle_request(Leadership& leadership,
   proto::GetShardStatistics::Response response;
   if (request.expedites_compaction()) {
     response.set_has_pending_compaction(expedite_compaction(leadership));
-    response.set_reclaimable_raw_bytes(measure_reclaimable_bytes(leadership));
-    response.set_orphan_raw_bytes(measure_orphan_bytes(leadership));
+    // In this order, a purge between the two cannot hide an orphan's bytes from both.
+    response.set_orphan_raw_bytes(co_await measure_orphan_bytes(leadership));
+    response.set_reclaimable_raw_bytes(co_await measure_reclaimable_bytes(leadership));
   }
   if (request.lists_outdated_clients()) {
     for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {

@@ -18,13 +18,15 @@ class ColdStoreTest : public testing::Test {
     EXPECT_TRUE(creator.run([](FileSystem& files) { return files.disconnect(); }).is_ok());
   }
 
-  uint64_t fetch_term() {
+  template <typename Method>
+  Result<typename Method::Response> call_leader(const Method::Request& request) {
     SimulatedClient& client = cluster_.get_administrator();
+    return cluster_.run(client, [&] { return client.cluster->call_leader<Method>(kRaftGroup, request, 1min); });
+  }
+  uint64_t fetch_term() {
     proto::GetRaftStatus::Request request;
     request.set_raft_group_id(kRaftGroup);
-    return cluster_
-        .run(client, [&] { return client.cluster->call_leader<proto::GetRaftStatus>(kRaftGroup, request, 1min); })
-        ->term();
+    return call_leader<proto::GetRaftStatus>(request)->term();
   }
   // Runs `call_count` calls of `function(files, index)` concurrently, each of which must succeed.
   void expect_no_election(int call_count, auto function) {
@@ -66,6 +68,32 @@ TEST_F(ColdStoreTest, AListingWithAttributesCausesNoElection) {
       cluster_.run(client, [&] { return client.cluster->call_leader<proto::ReadDirectory>(kRaftGroup, request, 25s); });
   ASSERT_TRUE(response.is_ok()) << response.get_status().to_string();
   EXPECT_GT(response->entries_size(), 0);
+  EXPECT_EQ(fetch_term(), term);
+}
+
+TEST_F(ColdStoreTest, ThePurgeOfManyFilesCausesNoElection) {
+  TestClient client(cluster_);
+  for (int index = 0; index < 100; ++index) {
+    client.create("unlinked", kReadOnly);
+    ASSERT_TRUE(client.remove("unlinked").is_ok());
+  }
+  // This displaces the inodes of those files from the replicas' caches of the applied state.
+  for (int index = 0; index < kFileCount; ++index) client.make_directory(fmt::format("other-{}", index));
+  const uint64_t term = fetch_term();
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id)
+    cluster_.get_server(id).engine.set_cold_read_latency(20ms);
+  ASSERT_TRUE(client.run([](FileSystem& files) { return files.disconnect(); }).is_ok());
+  cluster_.run_for(10s);
+  EXPECT_EQ(call_leader<proto::GetShardStatistics>({})->pending_deletion_count(), 0);
+  EXPECT_EQ(fetch_term(), term);
+}
+
+TEST_F(ColdStoreTest, AGarbageCheckCausesNoElection) {
+  const uint64_t term = fetch_term();
+  cluster_.get_server(cluster_.find_leader(kRaftGroup)).engine.set_cold_read_latency(20ms);
+  proto::ResolveStripes::Request request;
+  for (int index = 1; index <= 100; ++index) request.add_stripe_ids(make_sharded_id(0, index));
+  EXPECT_EQ(call_leader<proto::ResolveStripes>(request)->stripe_states_size(), 100);
   EXPECT_EQ(fetch_term(), term);
 }
 
