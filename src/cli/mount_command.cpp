@@ -36,7 +36,7 @@ Lineage read_lineage(ClientRuntime& client) {
 }
 
 Status serve_mount(ClientRuntime& client, MountOptions options) {
-  client.get_loop().run_function([&] { client.open_write_connections(); });
+  client.get_loop().run_function([&] { client.open_mount_connections(); });
   options.lineage_id = read_lineage(client).id;
   options.client_id = client.get_client_id();
   DCFS_RETURN_IF_ERROR(run_fuse_mount(client.get_loop(), client.get_file_system(), std::move(options)));

@@ -16,12 +16,14 @@ namespace {
 constexpr Duration kMapTimeout = 4s;
 constexpr Duration kRootTimeout = 20s;
 
-Task<> keep_servers_connected(ClusterClient& cluster, std::vector<PeerConnector::ConnectionType> types) {
+// Among many clients, a library client connects only on demand, because a host can have hundreds of them.
+Task<> keep_servers_connected(ClusterClient& cluster, const bool& is_mount,
+                              std::vector<PeerConnector::ConnectionType> types) {
   // Those for reads and those for writes together leave at least half of the descriptors to the application.
   const size_t max_server_count = raise_descriptor_limit() / 4 / types.size();
   const size_t server_count = std::max<size_t>(cluster.get_map().get_servers().get_records().size(), 1);
   const PeerConnector connector(cluster, types, get_random()() % server_count,
-                                [=](size_t) { return max_server_count; });
+                                [&](size_t) { return is_mount || !cluster.uses_relay() ? max_server_count : 0; });
   co_await sleep_until(TimePoint::max());
 }
 
@@ -135,7 +137,7 @@ void ClientRuntime::create_file_system() {
                                                        client::describe_process(options, config_.mount_point),
                                                        [this] { open_write_connections(); });
   scope_->spawn(keep_servers_connected(
-      *cluster_, {{TrafficClass::kClientRead}, {TrafficClass::kReadAhead, transfer_threads_.get()}}));
+      *cluster_, is_mount_, {{TrafficClass::kClientRead}, {TrafficClass::kReadAhead, transfer_threads_.get()}}));
 }
 
 Task<Status> ClientRuntime::stop_file_system() {
@@ -149,7 +151,7 @@ Task<Status> ClientRuntime::stop_file_system() {
 void ClientRuntime::open_write_connections() {
   if (std::exchange(has_write_connections_, true)) return;
   scope_->spawn(keep_servers_connected(
-      *cluster_, {{TrafficClass::kClientWrite, transfer_threads_.get()}, {TrafficClass::kClientWrite}}));
+      *cluster_, is_mount_, {{TrafficClass::kClientWrite, transfer_threads_.get()}, {TrafficClass::kClientWrite}}));
 }
 
 }  // namespace dcfs

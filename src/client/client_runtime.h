@@ -33,6 +33,11 @@ class ClientRuntime {
   void create_file_system();
   // Starts connecting to all servers for writes, which otherwise begins after the first write. Call it on the loop.
   void open_write_connections();
+  // Likewise, and keeps all connections open however many clients the cluster has.
+  void open_mount_connections() {
+    is_mount_ = true;
+    open_write_connections();
+  }
   // Commits the buffered writes and closes the sessions. Only the first call has an effect.
   Status disconnect_file_system();
   // FileSystem::set_pausing(), if there is a file system client.
@@ -62,6 +67,7 @@ class ClientRuntime {
   std::unique_ptr<client::ClientReporter> reporter_;
   uint64_t client_id_ = 0;  // Of `file_system_`.
   bool is_disconnected_ = false;
+  bool is_mount_ = false;
   bool has_write_connections_ = false;
   std::unique_ptr<TaskScope> scope_;
 };

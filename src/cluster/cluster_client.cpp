@@ -5,6 +5,7 @@
 
 #include "cluster/generation.h"
 #include "cluster/group_loader.h"
+#include "cluster/relay_client.h"
 #include "cluster/seed_search.h"
 #include "common/scope_exit.h"
 #include "common/timeouts.h"
@@ -22,6 +23,8 @@ constexpr Duration kFirstRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 100ms;
 
 constexpr Duration kMapPollDuration = 900ms;
+// The calls through a relay reveal its failure sooner than the poll does.
+constexpr Duration kRelayedMapPollDuration = 3 * kMapPollDuration;
 constexpr Duration kMapReplyTimeout = 1s;
 constexpr Duration kMapLifetime = 4s;
 constexpr Duration kMapRetryDelay = 20ms;
@@ -117,23 +120,63 @@ void ClusterClient::verify_map_source() {
   primary_.mailbox_.send([&primary = primary_] { primary.verification_requested_.notify_all(); });
 }
 
+bool ClusterClient::uses_relay() const { return relay_ && relay_->is_enabled(); }
+
+TimePoint ClusterClient::get_last_election_wait_time() const {
+  return std::max({locator_.get_last_election_wait_time(), reported_election_wait_.get_last_time(),
+                   relay_ ? relay_->get_last_election_wait_time() : TimePoint::min()});
+}
+
+void ClusterClient::update_relay(const Address& map_server) {
+  if (estimated_client_count_ == 0) return;
+  if (!relay_) {
+    relay_ = std::make_unique<RelayClient>(endpoint_, map_, [this] {
+      verify_map_source();
+      return choose_map_server();
+    });
+  }
+  relay_->observe_map_server(map_server, estimated_client_count_);
+}
+
+Task<Result<std::string>> ClusterClient::forward_to_leader(RaftGroupId raft_group, MethodId method_id,
+                                                           std::string message, Role caller_role, Duration timeout,
+                                                           Duration retry_timeout, bool is_long_poll) {
+  std::string response;
+  const Attempt attempt = [&](Route route, Duration call_timeout) -> Task<Status> {
+    DCFS_CO_ASSIGN_OR_RETURN(response, co_await forward_on_route(endpoint_, std::move(route), method_id, message,
+                                                                 caller_role, call_timeout));
+    co_return Status();
+  };
+  DCFS_CO_RETURN_IF_ERROR(co_await retry_at_leader(raft_group, attempt, timeout, /*attempt_timeout=*/timeout,
+                                                   retry_timeout, is_long_poll ? timeout : 0s, nullptr));
+  co_return response;
+}
+
 Task<Status> ClusterClient::retry_at_leader(RaftGroupId raft_group, const Attempt& attempt, Duration timeout,
                                             Duration attempt_timeout, Duration retry_timeout,
-                                            Duration long_poll_duration) {
+                                            Duration long_poll_duration, const Messages* relayable_messages) {
   const TimePoint response_deadline = get_time() + timeout;
   const TimePoint deadline = get_time() + std::min(timeout, retry_timeout);
   const Duration silence = long_poll_duration > 0s ? kLongPollSilence : kCallSilence;
   Status status(ErrorCode::kNotLeader, "no replica reports that it leads");
   for (Duration delay = kFirstRetryDelay; get_time() < deadline; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    const Duration call_timeout = std::min(response_deadline - get_time(), long_poll_duration + attempt_timeout);
+    if (relayable_messages != nullptr && uses_relay()) {
+      status = co_await relay_->call_leader(
+          {raft_group, relayable_messages->method_id, call_timeout, deadline - get_time(), long_poll_duration > 0s},
+          relayable_messages->request, relayable_messages->response);
+      if (!is_retryable(status.get_code())) co_return status;
+      co_await sleep_until(std::min(deadline, get_time() + delay));
+      continue;
+    }
     const Route leader = locator_.get_leader(raft_group);
     if (!leader.destination.empty()) {
-      const Duration call_timeout = std::min(response_deadline - get_time(), long_poll_duration + attempt_timeout);
       status = co_await run_attempt(raft_group, leader, attempt(leader, call_timeout), silence);
       if (!is_retryable(status.get_code()) && !co_await is_handshake_error(endpoint_, leader, status.get_code())) {
         locator_.record_response(raft_group, leader);
         co_return status;
       }
-      if (locator_.get_leader(raft_group) != leader) continue;
+      if (locator_.get_leader(raft_group) != leader || (relayable_messages != nullptr && uses_relay())) continue;
     }
     co_await locator_.search_leader(raft_group, deadline);
     co_await locator_.wait_for_change(raft_group, leader, std::min(deadline, get_time() + delay));
@@ -151,6 +194,7 @@ Task<Status> ClusterClient::run_attempt(RaftGroupId raft_group, Route leader, Ta
   });
   scope.spawn([&]() -> Task<> {
     while (!co_await locator_.wait_for_change(raft_group, leader, get_time() + silence)) {
+      if (silence == kLongPollSilence && uses_relay()) break;
       locator_.verify_leader(raft_group, silence);
     }
     outcome.set(make_error(ErrorCode::kNotLeader, "{} no longer leads", leader.destination));
@@ -168,14 +212,22 @@ Task<> ClusterClient::follow_map() {
       server = seeds_[index];
       next_seed_index = index + 1;
     }
-    co_return co_await update_map(server, map_.get_epoch() == 0 && server ? kCallSilence : kMapPollDuration);
+    const Duration poll_duration = uses_relay() ? kRelayedMapPollDuration : kMapPollDuration;
+    co_return co_await update_map(server, map_.get_epoch() == 0 && server ? kCallSilence : poll_duration);
   };
+  bool has_left_seeds = false;
   while (true) {
     const Status status = co_await poll_source();
     locator_.set_map_server(status.is_ok() ? server.value_or("") : "");
     if (status.is_ok()) {
       map_current_until_ = get_time() + kMapLifetime;
       if (faster_map_server_) server = std::exchange(faster_map_server_, std::nullopt);
+      if (server) update_relay(*server);
+      // Otherwise a few configured servers would be the relays of all clients.
+      if (uses_relay() && 2 * seeds_.size() < map_.get_servers().get_records().size() &&
+          !std::exchange(has_left_seeds, true)) {
+        update_relay(server.emplace(choose_map_server()));
+      }
       co_await sleep_for(kMapIntervalPerServer * map_.get_servers().get_records().size());
       continue;
     }
@@ -251,6 +303,7 @@ Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Add
     for (const proto::RaftGeneration& generation : response.generations()) {
       if (generation.lineage_id() == find_lineage_id(map_)) add_generation(generation);
     }
+    estimated_client_count_ = response.estimated_client_count();
     if (response.is_election_waiting()) {
       reported_election_wait_.record_report();
     } else if (response.has_delta()) {

@@ -13,6 +13,7 @@
 namespace dcfs {
 
 class GroupLoader;
+class RelayClient;
 
 // One executor's view of the cluster: a copy of the map that follows the manager within milliseconds, and calls to
 // the leaders of Raft groups.
@@ -66,13 +67,14 @@ class ClusterClient {
         [&primary = primary_, function = std::move(function)]() mutable { return function(primary); });
   }
 
+  // True while call_leader() goes through a relay, because the cluster has many clients.
+  bool uses_relay() const;
+  const LeaderLocator& get_locator() const { return locator_; }
   // Returns the route that call_leader() would try first.
   Route get_leader_route(RaftGroupId raft_group) { return locator_.get_leader(raft_group); }
   // After a power cut, an election can wait for a paused voter for most of timeouts::kNoProgressTimeout. It ends in a
   // bounded time, so timeouts that fail a call or revoke a lease count from when this executor last knew of one.
-  TimePoint get_last_election_wait_time() const {
-    return std::max(locator_.get_last_election_wait_time(), reported_election_wait_.get_last_time());
-  }
+  TimePoint get_last_election_wait_time() const;
   // By this executor's own searches, so that servers do not keep repeating each other's reports.
   bool is_manager_election_waiting() const { return locator_.is_election_waiting(kManagerRaftGroup); }
   // Calls the leader of `raft_group`. Finds it, and retries after kNotLeader, kUnreachable, kUnavailable and a
@@ -98,18 +100,32 @@ class ClusterClient {
       DCFS_CO_ASSIGN_OR_RETURN(response, std::move(result));
       co_return Status();
     };
-    DCFS_CO_RETURN_IF_ERROR(
-        co_await retry_at_leader(raft_group, attempt, timeout, attempt_timeout, retry_timeout, long_poll_duration));
+    const Messages messages{get_method_descriptor<Method>().id, request, response};
+    // A relay cannot tell that such a response comes from a follower.
+    constexpr bool kIsRelayable = !requires { response.is_leader(); };
+    DCFS_CO_RETURN_IF_ERROR(co_await retry_at_leader(raft_group, attempt, timeout, attempt_timeout, retry_timeout,
+                                                     long_poll_duration, kIsRelayable ? &messages : nullptr));
     co_return response;
   }
+  // Like call_leader(), for a peer that has `caller_role`, with serialized messages.
+  Task<Result<std::string>> forward_to_leader(RaftGroupId raft_group, MethodId method_id, std::string message,
+                                              Role caller_role, Duration timeout, Duration retry_timeout,
+                                              bool is_long_poll);
 
  private:
   static constexpr Duration kDefaultAttemptTimeout = 5s;
 
   using Attempt = std::function<Task<Status>(Route, Duration)>;
+  struct Messages {
+    MethodId method_id;
+    const google::protobuf::MessageLite& request;
+    google::protobuf::MessageLite& response;
+  };
 
+  // With `relayable_messages`, a relay replaces `attempt` while uses_relay().
   Task<Status> retry_at_leader(RaftGroupId raft_group, const Attempt& attempt, Duration timeout,
-                               Duration attempt_timeout, Duration retry_timeout, Duration long_poll_duration);
+                               Duration attempt_timeout, Duration retry_timeout, Duration long_poll_duration,
+                               const Messages* relayable_messages);
   // Abandons the attempt as soon as another server is known to lead, or the leader needs another route.
   Task<Status> run_attempt(RaftGroupId raft_group, Route leader, Task<Status> attempt, Duration silence);
 
@@ -123,6 +139,7 @@ class ClusterClient {
   Task<Result<proto::WatchMap::Response>> call_map_server(Address server, proto::WatchMap::Request request,
                                                           Duration timeout);
   Address choose_map_server();
+  void update_relay(const Address& map_server);
 
   RpcEndpoint& endpoint_;
   ClusterClient& primary_ = *this;
@@ -146,6 +163,8 @@ class ClusterClient {
   uint64_t map_server_choice_count_ = 0;
   LeaderLocator locator_;
   std::unique_ptr<GroupLoader> group_loader_;  // Null unless the first map omitted groups.
+  std::unique_ptr<RelayClient> relay_;         // Null until a server has counted this process as a client.
+  uint64_t estimated_client_count_ = 0;
   TaskScope scope_;
   Mailbox mailbox_;
 };

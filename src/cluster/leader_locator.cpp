@@ -99,6 +99,12 @@ bool LeaderLocator::is_election_waiting(RaftGroupId raft_group) const {
   return group != groups_.end() && get_time() < group->second.election_wait.get_last_time() + kSearchDuration;
 }
 
+TimePoint LeaderLocator::get_last_contact_time(RaftGroupId raft_group) const {
+  const auto group = groups_.find(raft_group);
+  if (group == groups_.end()) return {};
+  return std::max(group->second.last_response_time, group->second.last_replica_response_time);
+}
+
 Duration LeaderLocator::get_congested_round_trip() const {
   return get_time() < last_late_answer_time_ + timeouts::kLongCallTimeout ? late_round_trip_ : 0s;
 }

@@ -39,6 +39,8 @@ class LeaderLocator {
   // When a search last found that an election waits for a voter. See GetRaftStatus::Response::is_election_waiting.
   TimePoint get_last_election_wait_time() const { return last_election_wait_time_; }
   bool is_election_waiting(RaftGroupId raft_group) const;
+  // Returns when any replica last answered a call or a query.
+  TimePoint get_last_contact_time(RaftGroupId raft_group) const;
 
   // Returns the round trip of the last query if all recent answers were late, as on a saturated link, and otherwise 0.
   Duration get_congested_round_trip() const;

@@ -3,14 +3,43 @@
 #include <algorithm>
 
 #include "common/timeouts.h"
+#include "proto/relay.pb.h"
 
 namespace dcfs {
 
+Status check_forwardable(MethodId method_id) {
+  for (const auto* method :
+       {&get_method_descriptor<proto::ForwardCall>(), &get_method_descriptor<proto::RelayLeaderCall>()}) {
+    if (method_id == method->id)
+      return make_error(ErrorCode::kInvalidArgument, "method_id names {}, which cannot be forwarded", method->name);
+  }
+  return {};
+}
+
+Task<Result<std::string>> call_indirectly(RpcEndpoint& endpoint, Route route, MethodId method_id, std::string message,
+                                          Duration timeout) {
+  proto::ForwardCall::Request request;
+  request.set_address(route.destination);
+  request.set_method_id(method_id);
+  request.set_message(std::move(message));
+  request.set_timeout_ms(std::clamp<int64_t>(timeout / 1ms, 0, std::numeric_limits<uint32_t>::max()));
+  DCFS_CO_ASSIGN_OR_RETURN(auto response,
+                           co_await endpoint.call<proto::ForwardCall>(route.relay, std::move(request), {timeout}));
+  co_return std::move(*response.mutable_message());
+}
+
+Task<Result<std::string>> forward_on_route(RpcEndpoint& endpoint, Route route, MethodId method_id, std::string message,
+                                           Role caller_role, Duration timeout) {
+  if (route.relay.empty())
+    co_return co_await endpoint.forward_call(route.destination, method_id, std::move(message), caller_role, {timeout});
+  // The next server sees only the role of this one.
+  DCFS_CO_RETURN_IF_ERROR(endpoint.check_may_call(method_id, caller_role));
+  co_return co_await call_indirectly(endpoint, std::move(route), method_id, std::move(message), timeout);
+}
+
 Task<Result<proto::ForwardCall::Response>> forward_call(RpcEndpoint& endpoint, const ClusterMap& map,
                                                         proto::ForwardCall::Request request, Role caller_role) {
-  if (request.method_id() == get_method_descriptor<proto::ForwardCall>().id) {
-    co_return Status(ErrorCode::kInvalidArgument, "method_id names ForwardCall itself");
-  }
+  DCFS_CO_RETURN_IF_ERROR(check_forwardable(request.method_id()));
   const auto is_destination = [&](const auto& entry) {
     return entry.second.address() == request.address() ||
            (caller_role == Role::kServer && entry.second.data_address() == request.address());

@@ -119,6 +119,8 @@ constexpr auto kDefinitions = std::to_array<Definition>({
      "The size of each piece of a full stripe."},
     {"layout.cell_size", PowerOfTwoSizeField{&ClusterSettings::cell_size, kBlockSize, kMiB},
      "The consecutive file bytes that one piece holds."},
+    {"metadata.relay_threshold", CountField{&ClusterSettings::relay_threshold, 0, 1'000'000'000},
+     "The number of client processes from which each calls the metadata leaders through one server; 0 means always."},
     {"metadata.shards", CountField{&ClusterSettings::shard_count, 0, 1024},
      "The number of metadata shards; 0 means one per six servers. Shards are never removed."},
     {kFeatureLevelKey, CountField{&ClusterSettings::feature_level, kBaseFeatureLevel.number, kMaxStoredLevel}},

@@ -25,7 +25,8 @@ struct ClusterSettings {
   bool uses_clay_codec = true;
   uint64_t piece_size = kMiB;
   uint64_t cell_size = 128 * kKiB;
-  uint64_t shard_count = 0;  // 0 derives it from the number of servers.
+  uint64_t shard_count = 0;        // 0 derives it from the number of servers.
+  uint64_t relay_threshold = 512;  // From this many clients on, they call the leaders through relays.
   uint64_t feature_level = kBaseFeatureLevel.number;
   uint64_t min_client_level = kBaseFeatureLevel.number;  // Shards refuse the clients that do not support it.
 };

@@ -28,8 +28,10 @@ constexpr uint64_t kMaxStartingCallCount = 32;
 
 // Their delay would expire sessions, or hold up calls that have started.
 template <typename Method>
-constexpr bool kIsUrgent = std::same_as<Method, proto::RenewSession> || std::same_as<Method, proto::WaitForRecalls> ||
-                           std::same_as<Method, proto::ReleaseLeases> || std::same_as<Method, proto::FinishTransaction>;
+constexpr bool kIsUrgent =
+    std::same_as<Method, proto::RenewSessions> || std::same_as<Method, proto::WaitForRecalledSessions> ||
+    std::same_as<Method, proto::RenewSession> || std::same_as<Method, proto::WaitForRecalls> ||
+    std::same_as<Method, proto::ReleaseLeases> || std::same_as<Method, proto::FinishTransaction>;
 
 // Their requests have deadlines.
 template <typename Method>
@@ -171,6 +173,7 @@ class MetadataService::Dispatcher {
     add_methods<ListStripes, ListDanglingExtents, RecountShard, RepairNamespace, EndNamespaceRepair, PurgeUnlinkedInode,
                 ProtectBackup, ReleaseBackupPins>(Role::kAdministrator);
     add_methods<InspectClient, EvictClient>(Role::kAdministrator);
+    add_methods<RenewSessions, WaitForRecalledSessions>(Role::kServer);
     add_methods<ResolveStripes, CountStripes, InspectInode, PrepareTransaction, FinishTransaction, GetTransactionState>(
         Role::kServer);
   }

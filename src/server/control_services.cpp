@@ -54,8 +54,9 @@ Task<Status> ControlServices::start() {
       update_replica_reports();
     }
   });
-  service_.add_method<proto::WatchMap>(
-      Role::kClient, [this](proto::WatchMap::Request request, CallContext&) { return watch_map(std::move(request)); });
+  service_.add_method<proto::WatchMap>(Role::kClient, [this](proto::WatchMap::Request request, CallContext& context) {
+    return watch_map(std::move(request), context);
+  });
   service_.add_method<proto::GetGroups>(
       Role::kClient,
       [this](proto::GetGroups::Request request, CallContext&) -> Task<Result<proto::GetGroups::Response>> {
@@ -102,7 +103,8 @@ void ControlServices::update_replica_reports() {
   replica_reports_ = std::move(reports);
 }
 
-Task<Result<proto::WatchMap::Response>> ControlServices::watch_map(proto::WatchMap::Request request) {
+Task<Result<proto::WatchMap::Response>> ControlServices::watch_map(proto::WatchMap::Request request,
+                                                                   const CallContext& context) {
   const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), timeouts::kLongCallTimeout);
   const bool has_changes = co_await cluster_.wait_for_epoch(request.since_epoch() + 1, get_time() + wait);
   const ClusterMap& map = cluster_.get_map();
@@ -111,6 +113,8 @@ Task<Result<proto::WatchMap::Response>> ControlServices::watch_map(proto::WatchM
   for (const auto& [raft_group, first_term] : map.get_unpublished_first_terms()) {
     if (const auto* generation = generations_.find_generation(raft_group)) *response.add_generations() = *generation;
   }
+  if (context.caller_role == Role::kClient)
+    response.set_estimated_client_count(relay_.count_client(context.connection_id));
   response.set_is_election_waiting(cluster_.is_manager_election_waiting());
   if (cluster_.is_map_current() || (has_changes && !map.is_superseded())) {
     const bool is_partial =

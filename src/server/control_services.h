@@ -12,6 +12,7 @@
 #include "server/generation_service.h"
 #include "server/metadata_disk_monitor.h"
 #include "server/recovery_service.h"
+#include "server/relay_service.h"
 #include "server/replica_directory.h"
 #include "server/witness_service.h"
 
@@ -34,7 +35,7 @@ class ControlServices {
  private:
   RaftOptions complete_raft_options(RaftOptions options) const;
   void update_replica_reports();
-  Task<Result<proto::WatchMap::Response>> watch_map(proto::WatchMap::Request request);
+  Task<Result<proto::WatchMap::Response>> watch_map(proto::WatchMap::Request request, const CallContext& context);
 
   const proto::ServerRecord server_;
   const std::shared_ptr<CommitMarkTable> commit_marks_ = std::make_shared<CommitMarkTable>();
@@ -47,6 +48,7 @@ class ControlServices {
   MetadataDiskMonitor disk_monitor_;
   RecoveryService recovery_;
   WitnessService witness_{cluster_.get_endpoint(), raft_, generations_, server_.id()};
+  RelayService relay_{cluster_, server_.id()};
   mutable std::mutex replica_reports_mutex_;
   std::vector<proto::ReplicaReport> replica_reports_;
   RpcService service_;

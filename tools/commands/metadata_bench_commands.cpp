@@ -1,3 +1,4 @@
+#include "bench/metadata/many_clients.h"
 #include "bench/metadata/metadata_load.h"
 #include "bench/metadata/small_files.h"
 #include "commands/commands.h"
@@ -96,11 +97,29 @@ void add_metadata_command(CLI::App& parent) {
   add_duration_option(command, "--idle-duration", options->idle_duration, "How long to measure the idle sessions");
 }
 
+void add_clients_command(CLI::App& parent) {
+  const auto options = std::make_shared<bench::ManyClientsOptions>();
+  CLI::App& command =
+      add_phased_command(parent, "clients", "Start, idle, fail over and restore with thousands of clients", options,
+                         bench::run_many_clients);
+  command.add_option("--clients", options->client_count, "Readers, each with its own connections and an open file")
+      ->check(CLI::Range(1, 1'000'000));
+  command.add_option("--writers", options->writer_count, "Clients that are killed with an open file")
+      ->check(CLI::Range(1, 100'000));
+  command
+      .add_option("--processes", options->process_count,
+                  "Processes that run the clients, with about three descriptors for each")
+      ->check(CLI::Range(1, 100'000));
+  add_duration_option(command, "--start-duration", options->start_duration, "The time in which all clients start");
+  add_duration_option(command, "--phase-duration", options->phase_duration, "How long to measure each steady state");
+}
+
 }  // namespace
 
 void add_metadata_bench_commands(CLI::App& bench_command) {
   add_small_files_command(bench_command);
   add_metadata_command(bench_command);
+  add_clients_command(bench_command);
 }
 
 }  // namespace dcfs

@@ -222,7 +222,9 @@ Task<> ShardSession::renew_session() {
   request.set_acknowledged_term(acknowledged_term_);
   TimePoint last_use_time = get_time();
   Duration idle_timeout = kMaxIdleTime;
-  while (id_ != 0) {
+  // The first renewal tells the leader which relay to notify of recalls.
+  for (bool is_first = true; id_ != 0; is_first = false) {
+    request.set_is_deferrable(!is_first && !is_listing_due_ && term_ == request.acknowledged_term() && is_valid());
     if (const uint64_t term = term_; term != request.acknowledged_term()) {
       co_await observer_.wait_for_lease_users(shard_, term);
       request.set_is_dropping_pages(

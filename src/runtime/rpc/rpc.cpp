@@ -135,9 +135,13 @@ Task<bool> RpcEndpoint::probe_listener(Address address) { return state_->transpo
 
 Task<bool> RpcEndpoint::probe_accept(Address address) { return state_->transport.probe_accept(std::move(address)); }
 
+Status RpcEndpoint::check_may_call(MethodId method_id, Role caller_role) const {
+  return state_->server.find_method(method_id, caller_role).get_status();
+}
+
 Task<Result<std::string>> RpcEndpoint::forward_call(Address address, MethodId method_id, std::string message,
                                                     Role caller_role, CallOptions options) {
-  if (caller_role != Role::kServer) DCFS_CO_RETURN_IF_ERROR(state_->server.find_method(method_id, caller_role));
+  if (caller_role != Role::kServer) DCFS_CO_RETURN_IF_ERROR(check_may_call(method_id, caller_role));
   DCFS_CO_ASSIGN_OR_RETURN(
       Frame response,
       co_await state_->send_request(address, {.method_id = method_id, .message = std::move(message)}, options));

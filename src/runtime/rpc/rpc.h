@@ -103,6 +103,8 @@ class RpcEndpoint {
   // See Transport::probe_accept.
   Task<bool> probe_accept(Address address);
 
+  // Fails unless this endpoint serves the method, and `caller_role` may call it.
+  Status check_may_call(MethodId method_id, Role caller_role) const;
   // Makes a call for a peer that has `caller_role`, with serialized messages. The destination sees the role of this
   // endpoint, so unless the peer is a server, the method must be one that this endpoint serves and the peer may call.
   Task<Result<std::string>> forward_call(Address address, MethodId method_id, std::string message, Role caller_role,

@@ -243,6 +243,7 @@ RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   if (run_options.finalizes_upgrade) {
     options.settings[std::string(kFeatureLevelKey)] = std::to_string(kBaseFeatureLevel.number);
   }
+  if (run_options.uses_relays) options.settings["metadata.relay_threshold"] = "0";
   const Duration network_delay = random.draw_duration(100us, 10ms);
   RunReport report{.shape = describe_shape(options, network_delay)};
   DCFS_LOG_INFO("seed {}: {}", seed, report.shape);

@@ -13,6 +13,7 @@ struct RunOptions {
   bool has_placement_racks = false;      // With a rack limit, and mostly three parity pieces.
   bool has_volumes = false;              // See VolumeWorkload.
   bool uses_triple_parity_clay = false;  // Requires has_placement_racks.
+  bool uses_relays = false;              // All clients call the leaders through relays.
   uint32_t fault_seconds = 45;
   uint32_t server_count = 0;  // 0 draws it.
   std::set<std::string> required_faults;

@@ -23,6 +23,8 @@ class SessionGroup {
   Status run_workers(size_t worker_count, const Worker& worker);
   // Starts the clients, `concurrency` at a time on each thread. Each fetches the map and reads the root directory.
   Status connect(size_t concurrency);
+  // Starts client i after i times `interval`, and then runs `worker` on it.
+  Status start_clients(Duration interval, const Worker& worker);
   Status disconnect();
 
  private:
@@ -35,6 +37,7 @@ class SessionGroup {
     FileSystem file_system;
   };
 
+  Task<Status> connect_client(size_t index);
   Status run_tasks(size_t task_count, const std::function<Task<Status>(size_t)>& make_task);
 
   const ClientConfig config_;

@@ -2,6 +2,7 @@
 
 #include "metadata/leader/leadership.h"
 #include "proto/recovery.pb.h"
+#include "proto/relay.pb.h"
 
 // The methods of proto/metadata.proto and proto/metadata_state.proto. Each runs in the leadership's scope, and its
 // request outlives it.
@@ -13,6 +14,9 @@ using Response = Task<Result<typename Method::Response>>;
 // In session_handlers.cpp.
 Response<proto::OpenSession> handle_request(Leadership& leadership, const proto::OpenSession::Request& request);
 Response<proto::RenewSession> handle_request(Leadership& leadership, const proto::RenewSession::Request& request);
+Response<proto::RenewSessions> handle_request(Leadership& leadership, const proto::RenewSessions::Request& request);
+Response<proto::WaitForRecalledSessions> handle_request(Leadership& leadership,
+                                                        const proto::WaitForRecalledSessions::Request& request);
 Response<proto::CloseSession> handle_request(Leadership& leadership, const proto::CloseSession::Request& request);
 Response<proto::WaitForRecalls> handle_request(Leadership& leadership, const proto::WaitForRecalls::Request& request);
 Response<proto::ReleaseLeases> handle_request(Leadership& leadership, const proto::ReleaseLeases::Request& request);

@@ -35,6 +35,11 @@ Task<Status> resume_late_session(Leadership& leadership, SessionId session_id, S
   co_return status;
 }
 
+bool is_extension_blocked(const Leadership& leadership, const Session& session) {
+  return session.is_closing || !session.proposed_revocations.empty() ||
+         !leadership.sessions.list_overdue_recalls(session).empty();
+}
+
 // `receipt_time` precedes the confirmation of leadership, and so the start of any later leader's term.
 Task<Status> extend_session(Leadership& leadership, SessionId session_id, TimePoint receipt_time) {
   while (const std::shared_ptr<Session> session = leadership.sessions.find(session_id)) {
@@ -43,8 +48,7 @@ Task<Status> extend_session(Leadership& leadership, SessionId session_id, TimePo
       DCFS_CO_RETURN_IF_ERROR(co_await resume_late_session(leadership, session_id, *session));
     } else if (session->is_dormant || session->is_becoming_dormant) {
       DCFS_CO_RETURN_IF_ERROR(co_await leadership.resume_session(session_id));
-    } else if (session->is_closing || !session->proposed_revocations.empty() ||
-               !leadership.sessions.list_overdue_recalls(*session).empty()) {
+    } else if (is_extension_blocked(leadership, *session)) {
       co_await session->changed.wait_until(get_time() + timeouts::kSessionRenewalInterval);
     } else {
       leadership.sessions.extend(session_id, receipt_time);
@@ -54,21 +58,31 @@ Task<Status> extend_session(Leadership& leadership, SessionId session_id, TimePo
   co_return make_session_closed_error(session_id);
 }
 
+// Returns true if a stored list of holders omits the session for any of `open_inode_ids`.
+bool record_accesses(Leadership& leadership, SessionId session_id,
+                     const google::protobuf::RepeatedField<uint64_t>& open_inode_ids) {
+  bool is_omitted = false;
+  for (const InodeId inode_id : open_inode_ids) is_omitted |= record_inode_access(leadership, session_id, inode_id);
+  return is_omitted;
+}
+
 // Returns once no stored list of holders omits the session for any of `open_inode_ids`.
 Task<Status> protect_open_inodes(Leadership& leadership, SessionId session_id,
                                  const google::protobuf::RepeatedField<uint64_t>& open_inode_ids) {
-  bool is_omitted = false;
-  for (const InodeId inode_id : open_inode_ids) is_omitted |= record_inode_access(leadership, session_id, inode_id);
-  if (!is_omitted) co_return Status();
+  if (!record_accesses(leadership, session_id, open_inode_ids)) co_return Status();
   co_return co_await erase_incomplete_holder_lists(leadership, session_id);
 }
 
-Task<Status> log_pause(Leadership& leadership, const Session& session) {
+bool needs_pause_logged(const Leadership& leadership, const Session& session) {
   const bool is_pausing = session.pause_end_time != TimePoint::min();
-  if (is_pausing == session.is_pause_logged || !leadership.has_feature(features::kLoggedPauses)) co_return Status();
+  return is_pausing != session.is_pause_logged && leadership.has_feature(features::kLoggedPauses);
+}
+
+Task<Status> log_pause(Leadership& leadership, const Session& session) {
+  if (!needs_pause_logged(leadership, session)) co_return Status();
   proto::ShardCommand command;
   command.mutable_header()->set_session_id(session.id);
-  command.set_is_session_pausing(is_pausing);
+  command.set_is_session_pausing(!session.is_pause_logged);
   co_return (co_await leadership.propose(std::move(command))).get_status();
 }
 
@@ -78,12 +92,12 @@ Task<Status> confirm_renewal(Leadership& leadership, const Session& session,
   const proto::RequestHeader& header = request.header();
   DCFS_CO_RETURN_IF_ERROR(co_await protect_open_inodes(leadership, header.session_id(), request.open_inode_ids()));
   DCFS_CO_RETURN_IF_ERROR(co_await log_pause(leadership, session));
-  co_await leadership.sessions.wait_for_renewal_batch(session);
+  co_await leadership.sessions.wait_for_renewal_batch(session.expiry);
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(header));
   co_return co_await extend_session(leadership, header.session_id(), receipt_time);
 }
 
-void record_client_state(Session& session, const proto::RenewSession::Request& request) {
+void record_client_state(Leadership& leadership, Session& session, const proto::RenewSession::Request& request) {
   if (session.client_id == 0) session.client_id = request.client_id();
   session.max_feature_level = decode_feature_level(request.max_feature_level());
   if (request.write_progress_count() > session.write_progress_count) {
@@ -100,6 +114,7 @@ void record_client_state(Session& session, const proto::RenewSession::Request& r
   }
   if (request.renewal_number() < session.renewal_number) return;
   session.renewal_number = request.renewal_number();
+  leadership.sessions.set_relay(session, request.has_relay_id() ? std::optional(request.relay_id()) : std::nullopt);
   session.pause_end_time = request.is_pausing() ? get_time() + kMaxPauseDuration : TimePoint::min();
   session.page_invalidation_time = std::min<Duration>(request.page_invalidation_seconds() * 1s, kMaxPauseDuration);
   session.request_deadlines = request.request_deadlines();
@@ -162,6 +177,50 @@ bool is_log_stalled(const Leadership& leadership) {
          get_time() >= leadership.last_log_progress_time + timeouts::kSessionTerm;
 }
 
+void finish_renewal(Leadership& leadership, Session& session, const proto::RenewSession::Request& request,
+                    proto::RenewSession::Response& response) {
+  const SessionId session_id = session.id;
+  if (request.acknowledged_term() >= leadership.term) leadership.sessions.acknowledge_term(session_id);
+  if (request.is_dropping_pages()) leadership.sessions.extend_inherited_leases();
+  if (session.page_invalidation_time > session.stored_page_invalidation_time &&
+      leadership.has_feature(features::kPageInvalidationTime)) {
+    leadership.scope.spawn(store_page_invalidation_time(leadership, session_id, session.page_invalidation_time));
+  }
+
+  describe_leader(leadership, session, response);
+  response.set_revocation_count(session.revocation_count);
+  for (const auto& [key, revocation] : session.revocations) {
+    if (revocation.log_index() > request.acknowledged_revocation_index()) *response.add_revocations() = revocation;
+  }
+  if (response.revocations_size() < std::ssize(session.revocations)) {
+    leadership.scope.spawn(erase_revocations(leadership, session_id, request.acknowledged_revocation_index()));
+  }
+  list_recalls(leadership, session_id, session, request.last_recall(), *response.mutable_recalls());
+  response.set_session_count(leadership.sessions.get_sessions().size());
+  response.set_is_log_stalled(is_log_stalled(leadership));
+  const TimePoint cutoff_time = get_time() - timeouts::kNoProgressTimeout;
+  // The flag makes waiting calls time out. A recall during a write outage can last as long as another shard's outage.
+  const TimePoint outage_time =
+      std::max(leadership.last_shard_timeout_time, leadership.sessions.get_last_write_outage_time());
+  response.set_is_other_shard_unreachable(outage_time > cutoff_time &&
+                                          leadership.cluster.get_last_election_wait_time() <= cutoff_time);
+}
+
+// Renews a session after the leadership has been confirmed. Returns false, without extending it, if that needs a wait.
+bool try_renew_at_once(Leadership& leadership, Session& session, const proto::RenewSession::Request& request,
+                       TimePoint receipt_time) {
+  record_client_state(leadership, session, request);
+  if (!check_client_level(leadership, session.max_feature_level).is_ok() || needs_pause_logged(leadership, session) ||
+      record_accesses(leadership, session.id, request.open_inode_ids()) || session.is_recorded_as_late ||
+      session.is_dormant || session.is_becoming_dormant || leadership.evicted_client_ids.contains(session.client_id) ||
+      is_extension_blocked(leadership, session)) {
+    return false;
+  }
+  leadership.size_watches.apply_renewal(request, request.acknowledged_term() >= leadership.term);
+  leadership.sessions.extend(session.id, receipt_time);
+  return true;
+}
+
 }  // namespace
 
 Response<proto::OpenSession> handle_request(Leadership& leadership, const proto::OpenSession::Request& request) {
@@ -195,7 +254,7 @@ Response<proto::OpenSession> handle_request(Leadership& leadership, const proto:
 Response<proto::RenewSession> handle_request(Leadership& leadership, const proto::RenewSession::Request& request) {
   const SessionId session_id = request.header().session_id();
   DCFS_CO_ASSIGN_OR_RETURN(const auto session, co_await find_session(leadership, request.header()));
-  record_client_state(*session, request);
+  record_client_state(leadership, *session, request);
   DCFS_CO_RETURN_IF_ERROR(co_await close_session_if_outdated(leadership, session_id, *session));
   leadership.size_watches.apply_renewal(request, request.acknowledged_term() >= leadership.term);
   session->was_silent_before_renewal = leadership.sessions.is_silent(*session);
@@ -203,31 +262,54 @@ Response<proto::RenewSession> handle_request(Leadership& leadership, const proto
   const Status status = co_await confirm_renewal(leadership, *session, request);
   --session->running_renewal_count;
   DCFS_CO_RETURN_IF_ERROR(status);
-  if (request.acknowledged_term() >= leadership.term) leadership.sessions.acknowledge_term(session_id);
-  if (request.is_dropping_pages()) leadership.sessions.extend_inherited_leases();
-  if (session->page_invalidation_time > session->stored_page_invalidation_time &&
-      leadership.has_feature(features::kPageInvalidationTime)) {
-    leadership.scope.spawn(store_page_invalidation_time(leadership, session_id, session->page_invalidation_time));
-  }
-
   proto::RenewSession::Response response;
-  describe_leader(leadership, *session, response);
-  response.set_revocation_count(session->revocation_count);
-  for (const auto& [key, revocation] : session->revocations) {
-    if (revocation.log_index() > request.acknowledged_revocation_index()) *response.add_revocations() = revocation;
+  finish_renewal(leadership, *session, request, response);
+  co_return response;
+}
+
+Response<proto::RenewSessions> handle_request(Leadership& leadership, const proto::RenewSessions::Request& request) {
+  const TimePoint receipt_time = get_time();
+  if (request.session_ids_size() != request.renewals_size()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "{} session_ids have {} renewals", request.session_ids_size(),
+                         request.renewals_size());
   }
-  if (response.revocations_size() < std::ssize(session->revocations)) {
-    leadership.scope.spawn(erase_revocations(leadership, session_id, request.acknowledged_revocation_index()));
+  std::vector<std::shared_ptr<Session>> sessions;
+  TimePoint earliest_expiry = TimePoint::max();
+  for (const SessionId session_id : request.session_ids()) {
+    std::shared_ptr<Session> session = leadership.sessions.find(session_id);
+    if (!session) continue;
+    session->was_silent_before_renewal = session->expiry <= receipt_time && leadership.sessions.is_silent(*session);
+    ++session->running_renewal_count;
+    earliest_expiry = std::min(earliest_expiry, session->expiry);
+    sessions.push_back(std::move(session));
   }
-  list_recalls(leadership, session_id, *session, request.last_recall(), *response.mutable_recalls());
-  response.set_session_count(leadership.sessions.get_sessions().size());
-  response.set_is_log_stalled(is_log_stalled(leadership));
-  const TimePoint cutoff_time = get_time() - timeouts::kNoProgressTimeout;
-  // The flag makes waiting calls time out. A recall during a write outage can last as long as another shard's outage.
-  const TimePoint outage_time =
-      std::max(leadership.last_shard_timeout_time, leadership.sessions.get_last_write_outage_time());
-  response.set_is_other_shard_unreachable(outage_time > cutoff_time &&
-                                          leadership.cluster.get_last_election_wait_time() <= cutoff_time);
+  co_await leadership.sessions.wait_for_renewal_batch(earliest_expiry);
+  const Status status = co_await leadership.wait_for_read_barrier({});
+  for (const std::shared_ptr<Session>& session : sessions) --session->running_renewal_count;
+  DCFS_CO_RETURN_IF_ERROR(status);
+
+  proto::RenewSessions::Response responses;
+  proto::RenewSession::Request renewal;
+  proto::RenewSession::Response response;
+  for (const std::string& message : request.renewals()) {
+    std::string& serialized_response = *responses.add_responses();
+    if (!renewal.ParseFromString(message)) continue;
+    const std::shared_ptr<Session> session = leadership.sessions.find(renewal.header().session_id());
+    if (!session || !try_renew_at_once(leadership, *session, renewal, receipt_time)) continue;
+    response.Clear();
+    finish_renewal(leadership, *session, renewal, response);
+    response.SerializeToString(&serialized_response);
+  }
+  co_return responses;
+}
+
+Response<proto::WaitForRecalledSessions> handle_request(Leadership& leadership,
+                                                        const proto::WaitForRecalledSessions::Request& request) {
+  const TimePoint deadline = get_time() + std::min<Duration>(request.wait_ms() * 1ms, timeouts::kMaxLongPollDuration);
+  const std::vector<SessionId> session_ids =
+      co_await leadership.sessions.get_relays().take_recalled_sessions(request.relay_id(), deadline);
+  proto::WaitForRecalledSessions::Response response;
+  response.mutable_session_ids()->Assign(session_ids.begin(), session_ids.end());
   co_return response;
 }
 

@@ -67,6 +67,8 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
     session->host_name = record.host_name();
     session->opening_id = record.opening_id();
     session->client_id = record.client_id();
+    session_index_[session_id] = session;
+    ids_by_opening_id_[session->opening_id] = session_id;
     session->expiry = get_time() + kSessionTerm;
     session->last_renewal_time = session->last_write_progress_time = get_time();
   }
@@ -113,7 +115,12 @@ void SessionTable::extend(SessionId session_id, TimePoint receipt_time) {
 }
 
 void SessionTable::remove(SessionId session_id) {
-  if (const auto entry = sessions_.extract(session_id)) entry.mapped()->changed.notify_all();
+  if (const auto entry = sessions_.extract(session_id)) {
+    set_relay(*entry.mapped(), std::nullopt);
+    session_index_.erase(session_id);
+    ids_by_opening_id_.erase(entry.mapped()->opening_id);
+    entry.mapped()->changed.notify_all();
+  }
   page_invalidations_.erase(session_id);
   acknowledge_term(session_id);
 }
@@ -125,13 +132,13 @@ SessionId SessionTable::make_session_id() const {
 }
 
 SessionId SessionTable::find_opened_session(uint64_t opening_id) const {
-  const auto entry = std::ranges::find(sessions_, opening_id, [](const auto& item) { return item.second->opening_id; });
-  return entry == sessions_.end() ? 0 : entry->first;
+  const auto entry = ids_by_opening_id_.find(opening_id);
+  return entry == ids_by_opening_id_.end() ? 0 : entry->second;
 }
 
 std::shared_ptr<Session> SessionTable::find(SessionId session_id) const {
-  const auto position = sessions_.find(session_id);
-  return position == sessions_.end() ? nullptr : position->second;
+  const auto position = session_index_.find(session_id);
+  return position == session_index_.end() ? nullptr : position->second;
 }
 
 bool SessionTable::postpone_transfer() {
@@ -229,9 +236,20 @@ std::vector<proto::Recall> SessionTable::list_overdue_recalls(const Session& ses
   return recalls;
 }
 
-Task<> SessionTable::wait_for_renewal_batch(const Session& session) {
+void SessionTable::set_relay(Session& session, std::optional<ServerId> relay_id) {
+  if (session.relay_id == relay_id) return;
+  if (session.relay_id) relays_.remove_session(*session.relay_id, session.id);
+  session.relay_id = relay_id;
+}
+
+void SessionTable::announce_recalls(Session& session) {
+  session.changed.notify_all();
+  if (session.relay_id) relays_.add_recalled_session(*session.relay_id, session.id);
+}
+
+Task<> SessionTable::wait_for_renewal_batch(TimePoint expiry) {
   const TimePoint now = get_time();
-  if (!unacknowledged_ids_.empty() || session.expiry < now + kSessionTerm / 2) co_return;
+  if (!unacknowledged_ids_.empty() || expiry < now + kSessionTerm / 2) co_return;
   if (renewal_batch_time_ < now) renewal_batch_time_ = std::max(now, renewal_batch_time_ + kMinRenewalBatchInterval);
   if (renewal_batch_time_ > now) co_await sleep_until(renewal_batch_time_);
 }
@@ -295,7 +313,7 @@ uint64_t SessionTable::add_recall(SessionId session_id, InodeId inode_id, std::o
   if (write_range) *recall.mutable_write_range() = write_range->to_proto();
   Session& session = get(session_id);
   session.recalls.emplace(last_sequence_, PendingRecall{std::move(recall), get_time()});
-  session.changed.notify_all();
+  announce_recalls(session);
   return last_sequence_;
 }
 

@@ -5,12 +5,14 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <unordered_map>
 #include <vector>
 
 #include "cluster/cluster_client.h"
 #include "cluster/stall_detector.h"
 #include "common/ids.h"
 #include "metadata/leader/tables/late_session_tracker.h"
+#include "metadata/leader/tables/relay_table.h"
 #include "metadata/range.h"
 #include "proto/metadata_state.pb.h"
 #include "runtime/async/synchronization.h"
@@ -79,6 +81,7 @@ struct Session {
   size_t write_leased_file_count = 0;
 
   // From its renewals.
+  std::optional<ServerId> relay_id;
   uint64_t orphan_mark = 0;
   std::vector<InodeId> open_inode_ids;
   StripeId first_pinned_stripe_id = 0;
@@ -130,7 +133,7 @@ class SessionTable {
   SessionId find_opened_session(uint64_t opening_id) const;
   // Returns null if the session is closed.
   std::shared_ptr<Session> find(SessionId session_id) const;
-  Session& get(SessionId session_id) const { return *sessions_.at(session_id); }
+  Session& get(SessionId session_id) const { return *session_index_.at(session_id); }
   const std::map<SessionId, std::shared_ptr<Session>>& get_sessions() const { return sessions_; }
 
   // No renewal could have arrived until now, which counts like a stall of the leader.
@@ -157,8 +160,12 @@ class SessionTable {
   // Returns the recalls that the client neither answers nor works on.
   std::vector<proto::Recall> list_overdue_recalls(const Session& session) const;
 
-  // Delays a renewal that the session does not need yet, so that many share one confirmation by a quorum.
-  Task<> wait_for_renewal_batch(const Session& session);
+  // Delays the renewal of a session whose `expiry` is not near, so that many share one confirmation by a quorum.
+  Task<> wait_for_renewal_batch(TimePoint expiry);
+  void set_relay(Session& session, std::optional<ServerId> relay_id);
+  // Wakes the session's poll for recalls, which may wait at its relay.
+  void announce_recalls(Session& session);
+  RelayTable& get_relays() { return relays_; }
 
   void acknowledge_term(SessionId session_id);
   // Waits until no read lease of an earlier term can be in use.
@@ -194,6 +201,9 @@ class SessionTable {
   const ClusterClient& cluster_;
   uint64_t last_sequence_ = 0;
   std::map<SessionId, std::shared_ptr<Session>> sessions_;
+  std::unordered_map<SessionId, std::shared_ptr<Session>> session_index_;  // The same entries, for faster lookups.
+  std::unordered_map<uint64_t, SessionId> ids_by_opening_id_;
+  RelayTable relays_;
   // The inherited sessions that have not acknowledged the term. Those with a known expiry are only in the second.
   std::set<SessionId> unacknowledged_ids_;
   std::map<SessionId, TimePoint> late_session_expiries_;

@@ -73,6 +73,17 @@ TEST_P(CongestedNetworkTest, CongestedServersStayUpUnderAFastManagerAndLearnOfAC
   EXPECT_EQ(list_changed_servers(), std::vector<ServerId>{11});
 }
 
+using CongestedElectionTest = CongestedNetworkTest;
+
+TEST_P(CongestedElectionTest, AShardReplacesItsLeaderBeforeACallFails) {
+  TestClient client(cluster_);
+  raise_delay(0, GetParam() * 1ms / 4);
+  cluster_.crash_server(cluster_.find_leader(get_raft_group_of_shard(0)));
+  EXPECT_EQ(client.lookup("absent").get_code(), ErrorCode::kNotFound);
+}
+
+INSTANTIATE_TEST_SUITE_P(RoundTripMs, CongestedElectionTest, testing::Values(900, 1200, 1800),
+                         testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(RoundTripMs, CongestedNetworkTest, testing::Values(600, 1200, 2000, 4000),
                          testing::PrintToStringParamName());
 
