@@ -156,6 +156,10 @@ bool Leader::tick(TimePoint now, ThreadTimes times) {
   return ++unconfirmed_tick_count_ <= kTimeoutTickCount;
 }
 
+void Leader::expect_round_trip(Duration round_trip) {
+  unconfirmed_tick_count_ = -static_cast<int>(round_trip / timeouts::kRaftHeartbeatInterval);
+}
+
 void Leader::collect_requests(uint64_t commit_index, Outbox& outbox) {
   update_confirmed_round();
   for (const auto& member : storage_.get_membership().members()) {

@@ -28,6 +28,8 @@ class Leader {
 
   // Call it every timeouts::kRaftHeartbeatInterval. Returns false once no quorum has responded for an election timeout.
   bool tick(TimePoint now, ThreadTimes times);
+  // Keeps a new leader from resigning before the first responses can have arrived.
+  void expect_round_trip(Duration round_trip);
   void collect_requests(uint64_t commit_index, Outbox& outbox);
   // Asks `follower_id` to campaign, if it has been sent the whole log. Returns whether it did.
   bool send_transfer(ReplicaId follower_id, uint64_t commit_index, Outbox& outbox);

@@ -36,7 +36,7 @@ RaftCore::RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed
 
 Outbox RaftCore::poll(TimePoint now) {
   Outbox outbox;
-  if (!leader_ && !election_ && now >= election_deadline_) handle_election_timeout(now);
+  if (!leader_ && !election_ && now >= get_election_deadline()) handle_election_timeout(now);
   if (is_probing()) poll_probe(now, outbox);
   if (is_monitoring_voters()) monitor_.count_round_trip(storage_.get_membership(), now);
   if (election_ && !is_probing()) poll_election(now);
@@ -57,8 +57,8 @@ void RaftCore::handle_election_timeout(TimePoint now) {
 
 TimePoint RaftCore::get_deadline() const {
   if (leader_) return next_tick_time_;
-  if (is_monitoring_voters()) return std::min({next_tick_time_, election_deadline_, monitor_.get_deadline()});
-  return election_ ? std::min(next_tick_time_, election_deadline_) : election_deadline_;
+  if (is_monitoring_voters()) return std::min({next_tick_time_, get_election_deadline(), monitor_.get_deadline()});
+  return election_ ? std::min(next_tick_time_, get_election_deadline()) : election_deadline_;
 }
 
 // A cold election uses the observations of its supporters too, so they send pre-vote requests without campaigning.
@@ -71,6 +71,23 @@ bool RaftCore::is_monitoring_voters() const {
 
 Duration RaftCore::choose_duration(Duration minimum, Duration maximum) {
   return minimum + Duration(random_() % (maximum - minimum).count());
+}
+
+void RaftCore::record_vote_round_trip(ReplicaId voter_id, Duration round_trip) {
+  if (leader_id_ == 0) vote_latency_.record_round_trip(voter_id, round_trip);
+}
+
+Duration RaftCore::get_congested_round_trip() const {
+  const Duration round_trip = vote_latency_.get_min_round_trip();
+  return round_trip >= timeouts::kMinElectionTimeout ? round_trip : 0s;
+}
+
+// Adds 1 to 4 round trips, so that candidates rarely start within one round trip of each other. The low digits of
+// `election_deadline_` are random. It is computed at each use, so that one timely response ends the extension.
+TimePoint RaftCore::get_election_deadline() const {
+  constexpr int kStepCount = 1000;
+  const int64_t random_step_count = election_deadline_.time_since_epoch().count() % (3 * kStepCount);
+  return election_deadline_ + get_congested_round_trip() * (kStepCount + random_step_count) / kStepCount;
 }
 
 void RaftCore::reset_election_timer(TimePoint now) {
@@ -317,7 +334,7 @@ void RaftCore::poll_election(TimePoint now) {
     next_tick_time_ = now;
   } else if (!is_synced || (may_wait && (outcome == kAwaitingVoters || outcome == kUnconfirmed))) {
     reset_election_timer(now);
-  } else if (now >= election_deadline_) {
+  } else if (now >= get_election_deadline()) {
     start_election(Election::Kind::kPreVote, now);
   } else if (outcome == kContested && !is_pre_vote) {
     shorten_election_timer(now);
@@ -381,6 +398,8 @@ void RaftCore::become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now)
   leader_id_ = identity_.replica_id;
   leader_.emplace(identity_, storage_, detector_, std::move(confirmed_boot_ids),
                   SlownessDetector(std::exchange(slow_leader_ids_, {}), now));
+  leader_->expect_round_trip(get_congested_round_trip());
+  vote_latency_ = {};
   next_tick_time_ = now + timeouts::kRaftHeartbeatInterval;
 }
 
@@ -432,6 +451,7 @@ bool RaftCore::accept_leader(const proto::RaftRequestHeader& header, TimePoint n
   voted_boot_id_ = boot_id_;
   leader_id_ = header.source_replica_id();
   leader_contact_time_ = now;
+  vote_latency_ = {};
   may_postpone_election_ = true;
   monitor_.reset(is_recovering_);
   reset_election_timer(now);

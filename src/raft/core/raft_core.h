@@ -4,6 +4,7 @@
 
 #include "raft/core/election.h"
 #include "raft/core/leader.h"
+#include "raft/core/vote_latency.h"
 
 namespace dcfs::raft {
 
@@ -21,6 +22,7 @@ class RaftCore {
 
   // A granted vote may be sent once the term is durable.
   Vote::Response handle_vote_request(const Vote::Request& request, TimePoint now);
+  void record_vote_round_trip(ReplicaId voter_id, Duration round_trip);
   void handle_vote_response(const VoteTicket& ticket, Vote::Response response, TimePoint now);
   void handle_listener_probe(const VoteTicket& ticket, VoterMonitor::ProbeResult result) {
     monitor_.record_probe(ticket, result);
@@ -62,6 +64,9 @@ class RaftCore {
 
  private:
   Duration choose_duration(Duration minimum, Duration maximum);
+  // Returns 0 unless all voters answer so late that an election could not finish within its ordinary timeout.
+  Duration get_congested_round_trip() const;
+  TimePoint get_election_deadline() const;
   void reset_election_timer(TimePoint now);
   void shorten_election_timer(TimePoint now);
   void handle_election_timeout(TimePoint now);
@@ -116,6 +121,7 @@ class RaftCore {
   TimePoint leader_contact_time_;
   bool may_postpone_election_ = false;           // Once after each contact.
   TimePoint yield_end_time_ = TimePoint::min();  // Until then, a former leader stops after the pre-vote.
+  VoteLatency vote_latency_;
   TimePoint election_deadline_;
   TimePoint probe_deadline_;
   TimePoint next_tick_time_;  // Of a leader's heartbeats, or of a candidate's repeated requests.

@@ -231,11 +231,13 @@ Task<> ReplicaDriver::send_vote_request(OutgoingRequest<Vote, VoteTicket> outgoi
   TaskScope probe;
   if (ticket.should_probe) probe.spawn(probe_silent_voter(ticket, address));
   const bool is_unconfirmed_address = has_unconfirmed_address(ticket.voter_id);
+  const TimePoint send_time = get_time();
   auto response =
       co_await endpoint_.call<Vote>(address, std::move(outgoing.request), {.timeout = timeouts::kPeerCallTimeout});
   probe.cancel();
   if (response.is_ok()) {
     if (is_unconfirmed_address && response->decision() == Vote::GRANTED) response->set_decision(Vote::ABSTAINED);
+    core_.record_vote_round_trip(ticket.voter_id, get_time() - send_time);
     core_.handle_vote_response(ticket, *std::move(response), get_time());
     request_step();
   } else if (response.get_code() == ErrorCode::kUnavailable) {

@@ -154,7 +154,10 @@ class ManyClients {
 
   // Each writer keeps its file open, and with it the write lease.
   Result<Samples> run_writers(size_t process_index, size_t /*step*/) {
-    return run_clients(options_.writer_count, process_index, [](FileSystem& files, size_t index) -> Task<Status> {
+    // Hundreds of writers share this thread, whose delays they would take for those of the drives.
+    Semaphore running_writes(2);
+    return run_clients(options_.writer_count, process_index, [&](FileSystem& files, size_t index) -> Task<Status> {
+      const Semaphore::Permit permit = co_await running_writes.acquire();
       DCFS_CO_ASSIGN_OR_RETURN(const InodeId directory, co_await find_directory(files, kInputFileCount));
       co_return (co_await write_file(files, directory, kInputFileCount + index)).get_status();
     });
