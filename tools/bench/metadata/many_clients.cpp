@@ -20,6 +20,8 @@ using Samples = WorkerProcesses::Samples;
 constexpr uint64_t kInputFileCount = 256;  // The files with higher indexes belong to the writers.
 constexpr uint64_t kFileSize = 4 * kKiB;
 constexpr size_t kNewWorkerCount = 20;
+// More would delay each other on their one thread, and take that for the silence of servers.
+constexpr size_t kMaxActiveClientsPerProcess = 4;
 constexpr Duration kProbeInterval = 10ms;
 constexpr RaftGroupId kRootRaftGroup = get_raft_group_of_shard(0);
 
@@ -131,18 +133,12 @@ class ManyClients {
       latencies[index] = run_.get_seconds() - start_seconds - to_seconds(interval * index);
       co_return Status();
     };
-    if (sessions_) {
-      DCFS_RETURN_IF_ERROR(
-          sessions_->run_workers(latencies.size(), [&](FileSystem& files, size_t index) -> Task<Status> {
-            co_await sleep_for(interval * index);
-            co_return co_await run_timed(files, index);
-          }));
-      return latencies;
+    if (!sessions_) {
+      DCFS_ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(cluster_.get_client_config_path()));
+      DCFS_ASSIGN_OR_RETURN(const Credential credential, Credential::load(config.credential));
+      sessions_.emplace(config, credential, latencies.size(), /*thread_count=*/1);
     }
-    DCFS_ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(cluster_.get_client_config_path()));
-    DCFS_ASSIGN_OR_RETURN(const Credential credential, Credential::load(config.credential));
-    DCFS_RETURN_IF_ERROR(
-        sessions_.emplace(config, credential, latencies.size(), /*thread_count=*/1).start_clients(interval, run_timed));
+    DCFS_RETURN_IF_ERROR(sessions_->connect(kMaxActiveClientsPerProcess, interval, run_timed));
     return latencies;
   }
 
@@ -154,10 +150,7 @@ class ManyClients {
 
   // Each writer keeps its file open, and with it the write lease.
   Result<Samples> run_writers(size_t process_index, size_t /*step*/) {
-    // Hundreds of writers share this thread, whose delays they would take for those of the drives.
-    Semaphore running_writes(2);
     return run_clients(options_.writer_count, process_index, [&](FileSystem& files, size_t index) -> Task<Status> {
-      const Semaphore::Permit permit = co_await running_writes.acquire();
       DCFS_CO_ASSIGN_OR_RETURN(const InodeId directory, co_await find_directory(files, kInputFileCount));
       co_return (co_await write_file(files, directory, kInputFileCount + index)).get_status();
     });

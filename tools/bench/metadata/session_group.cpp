@@ -43,27 +43,21 @@ Status SessionGroup::run_workers(size_t worker_count, const Worker& worker) {
                    [&](size_t index) { return worker(clients_[index % clients_.size()]->file_system, index); });
 }
 
-Status SessionGroup::connect(size_t concurrency) {
+Status SessionGroup::connect(size_t concurrency, Duration interval, const Worker& worker) {
   const size_t stride = concurrency * loops_.size();
   return run_tasks(std::min(stride, clients_.size()), [&](size_t first_index) -> Task<Status> {
-    for (size_t index = first_index; index < clients_.size(); index += stride)
-      DCFS_CO_RETURN_IF_ERROR(co_await connect_client(index));
+    const TimePoint start_time = get_time();
+    for (size_t index = first_index; index < clients_.size(); index += stride) {
+      co_await sleep_until(start_time + interval * index);
+      if (!clients_[index]) {
+        clients_[index] = std::make_unique<Client>(config_, credential_);
+        DCFS_CO_RETURN_IF_ERROR(co_await clients_[index]->cluster.wait_for_map(kConnectTimeout));
+        DCFS_CO_RETURN_IF_ERROR(co_await clients_[index]->file_system.connect(kConnectTimeout));
+      }
+      if (worker) DCFS_CO_RETURN_IF_ERROR(co_await worker(clients_[index]->file_system, index));
+    }
     co_return Status();
   });
-}
-
-Status SessionGroup::start_clients(Duration interval, const Worker& worker) {
-  return run_tasks(clients_.size(), [&](size_t index) -> Task<Status> {
-    co_await sleep_for(interval * index);
-    DCFS_CO_RETURN_IF_ERROR(co_await connect_client(index));
-    co_return co_await worker(clients_[index]->file_system, index);
-  });
-}
-
-Task<Status> SessionGroup::connect_client(size_t index) {
-  clients_[index] = std::make_unique<Client>(config_, credential_);
-  DCFS_CO_RETURN_IF_ERROR(co_await clients_[index]->cluster.wait_for_map(kConnectTimeout));
-  co_return co_await clients_[index]->file_system.connect(kConnectTimeout);
 }
 
 Status SessionGroup::disconnect() {

@@ -22,9 +22,8 @@ class SessionGroup {
   // Runs `worker_count` workers at once, worker i on client i modulo the client count. Returns the first failure.
   Status run_workers(size_t worker_count, const Worker& worker);
   // Starts the clients, `concurrency` at a time on each thread. Each fetches the map and reads the root directory.
-  Status connect(size_t concurrency);
-  // Starts client i after i times `interval`, and then runs `worker` on it.
-  Status start_clients(Duration interval, const Worker& worker);
+  // Client i starts no earlier than after i times `interval`, and then runs `worker`. A later call only runs `worker`.
+  Status connect(size_t concurrency, Duration interval = 0s, const Worker& worker = nullptr);
   Status disconnect();
 
  private:
@@ -37,7 +36,6 @@ class SessionGroup {
     FileSystem file_system;
   };
 
-  Task<Status> connect_client(size_t index);
   Status run_tasks(size_t task_count, const std::function<Task<Status>(size_t)>& make_task);
 
   const ClientConfig config_;

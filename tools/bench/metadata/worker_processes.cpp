@@ -20,6 +20,7 @@ bool receive_bytes(int socket, void* data, size_t size) {
 
 [[noreturn]] void run_worker(int socket, size_t worker_index, const WorkerProcesses::StepFunction& function) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::setsid();  // Each server has a scheduling group of its own, and so does each worker.
   char request = 0;
   for (size_t step = 0; receive_bytes(socket, &request, sizeof(request)); ++step) {
     const auto samples = function(worker_index, step);
