@@ -121,7 +121,7 @@ TimePoint revoke_if_silent(Leadership& leadership, SessionId session_id, Revocat
 
 void revoke_overdue_leases(Leadership& leadership) {
   leadership.sessions.detect_write_outage();
-  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+  for (const auto& [session_id, session] : leadership.sessions.collect_irregular_sessions()) {
     if (!session->is_expired()) continue;
     for (const proto::Recall& recall : leadership.sessions.list_overdue_recalls(*session)) {
       if (recall.has_write_range()) {
@@ -136,7 +136,7 @@ void revoke_overdue_leases(Leadership& leadership) {
 }
 
 void close_absent_sessions(Leadership& leadership) {
-  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+  for (const auto& [session_id, session] : leadership.sessions.collect_irregular_sessions()) {
     const Duration silence = leadership.sessions.get_silence(*session);
     if (!leadership.sessions.is_absent(*session) || session->is_closing) continue;
     if (session->write_leased_file_count > 0 && silence < kMaxWriterAbsence) continue;

@@ -109,10 +109,14 @@ class ManyClients {
 
   Task<Status> prepare_files() {
     FileSystem& files = client_->get_file_system();
-    for (const char* name : {"input", "checkpoint", "probes"}) {
-      DCFS_CO_ASSIGN_OR_RETURN(const auto directory,
-                               co_await files.create_inode(kRootInode, name, {.mode = S_IFDIR | ACCESSPERMS}));
-      probe_directory_ = directory.inode_id();
+    const NewInode new_directory{.mode = S_IFDIR | ACCESSPERMS};
+    for (const char* name : {"input", "checkpoint"})
+      DCFS_CO_RETURN_IF_ERROR(co_await files.create_inode(kRootInode, name, new_directory));
+    // Every client has a session with the root's shard.
+    while (probe_directory_ == 0 || get_owner_shard(probe_directory_) != 0) {
+      DCFS_CO_ASSIGN_OR_RETURN(const auto created,
+                               co_await files.create_inode(kRootInode, std::to_string(++probe_count_), new_directory));
+      probe_directory_ = created.inode_id();
     }
     DCFS_CO_ASSIGN_OR_RETURN(const InodeId directory, co_await find_directory(files, 0));
     for (uint64_t index = 0; index < kInputFileCount; ++index) {

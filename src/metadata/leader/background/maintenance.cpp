@@ -15,7 +15,6 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 250ms;
 constexpr Duration kSessionCheckInterval = 1s;
-constexpr Duration kMinRecordedSilence = timeouts::kSessionRenewalInterval * 3 / 2;
 constexpr Duration kMinRecordedStall = 2 * timeouts::kSessionRenewalInterval;
 // A backlog, such as a deleted checkpoint, gets one command per this multiple of the processor time that it took.
 // Telling the servers and compacting the store cost about as much again, so a deletion takes under half a core.
@@ -80,16 +79,16 @@ proto::ShardCommand make_discard(const Leadership& leadership) {
   return command;
 }
 
-proto::ShardCommand make_session_closure(const Leadership& leadership) {
+proto::ShardCommand make_session_closure(Leadership& leadership) {
   proto::ShardCommand command;
-  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+  for (const auto& [session_id, session] : leadership.sessions.collect_irregular_sessions()) {
     if (session->has_unfinished_closure) command.set_close_session_id(session_id);
   }
   return command;
 }
 
 // Proposes one command at a time, so that clients' commands interleave with a backlog.
-Task<> propose_periodically(Leadership& leadership, proto::ShardCommand (*make_next_command)(const Leadership&)) {
+Task<> propose_periodically(Leadership& leadership, std::function<proto::ShardCommand(Leadership&)> make_next_command) {
   const Executor& executor = Executor::get_current();
   while (true) {
     const TimePoint start_time = get_time();
@@ -161,7 +160,7 @@ Task<> suspend_silent_sessions(Leadership& leadership) {
   proto::ShardCommand command;
   std::vector<std::shared_ptr<Session>> sessions;
   size_t inode_count = 0;
-  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+  for (const auto& [session_id, session] : leadership.sessions.collect_irregular_sessions()) {
     if (!leadership.sessions.needs_suspension(*session)) continue;
     session->is_becoming_dormant = true;
     sessions.push_back(session);
@@ -181,13 +180,13 @@ Task<> suspend_silent_sessions(Leadership& leadership) {
 proto::ShardCommand::LateSessions mark_late_sessions(Leadership& leadership) {
   proto::ShardCommand::LateSessions record;
   record.set_term(leadership.term);
-  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+  for (const auto& [session_id, session] : leadership.sessions.collect_irregular_sessions()) {
     if (session->is_dormant) continue;
     if (const Duration stall = leadership.sessions.get_write_recall_stall(*session); stall >= kMinRecordedStall) {
       (*record.mutable_recall_stalls_ns())[session_id] = stall / 1ns;
     }
     const Duration silence = leadership.sessions.get_silence(*session);
-    if (silence < kMinRecordedSilence) continue;
+    if (silence < kMinLateSilence) continue;
     session->is_recorded_as_late = true;
     auto& late_session = *record.add_sessions();
     late_session.set_id(session_id);
@@ -242,9 +241,10 @@ void start_maintenance(Leadership& leadership) {
   leadership.scope.spawn(record_late_sessions(leadership));
   leadership.scope.spawn(revoke_leases_periodically(leadership));
   leadership.scope.spawn(report_revocations(leadership));
-  for (const auto make_next_command : {make_range_closure, make_purge, make_discard, make_session_closure}) {
+  for (const auto make_next_command : {make_range_closure, make_purge, make_discard}) {
     leadership.scope.spawn(propose_periodically(leadership, make_next_command));
   }
+  leadership.scope.spawn(propose_periodically(leadership, make_session_closure));
   leadership.scope.spawn(log_orphan_holders(leadership));
   leadership.scope.spawn(send_deletions(leadership));
   leadership.scope.spawn(recall_leases_over_quota(leadership));

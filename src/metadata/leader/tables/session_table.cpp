@@ -21,6 +21,7 @@ constexpr size_t kMaxExposureCount = 16384;
 }  // namespace
 
 constexpr Duration kMaxPauseDuration = timeouts::kRecallProgressTimeout - kSessionTerm;
+constexpr Duration kMinLateSilence = timeouts::kSessionRenewalInterval * 3 / 2;
 
 void Session::record_exposure(InodeId inode_id) {
   exposures[inode_id] = last_sent_mark;
@@ -77,6 +78,35 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
   session->stored_absence = record.exposed_inodes().absence_seconds() * 1s;
   session->stored_page_invalidation_time = record.max_page_invalidation_seconds() * 1s;
   if (record.is_closing()) session->is_closing = session->has_unfinished_closure = true;
+  mark_irregular(*session);
+}
+
+void SessionTable::mark_irregular(Session& session) {
+  irregular_sessions_.try_emplace(session.id, session_index_.at(session.id));
+  if (!session.renewal_slot_index) return;
+  const RenewalSlot& moved_slot = renewal_slots_[*session.renewal_slot_index] = renewal_slots_.back();
+  moved_slot.session->renewal_slot_index = session.renewal_slot_index;
+  renewal_slots_.pop_back();
+  session.renewal_slot_index.reset();
+}
+
+const std::map<SessionId, std::shared_ptr<Session>>& SessionTable::collect_irregular_sessions() {
+  const TimePoint cutoff_time = get_time() - kMinLateSilence;
+  for (auto entry = irregular_sessions_.begin(); entry != irregular_sessions_.end();) {
+    Session& session = *entry->second;
+    if (session.last_renewal_time <= cutoff_time || !session.recalls.empty() || session.inherited_recall_stall > 0s ||
+        session.is_closing) {
+      ++entry;
+      continue;
+    }
+    session.renewal_slot_index = renewal_slots_.size();
+    renewal_slots_.push_back({session.last_renewal_time, &session});
+    entry = irregular_sessions_.erase(entry);
+  }
+  for (size_t index = renewal_slots_.size(); index-- > 0;) {
+    if (renewal_slots_[index].last_renewal_time <= cutoff_time) mark_irregular(*renewal_slots_[index].session);
+  }
+  return irregular_sessions_;
 }
 
 void SessionTable::inherit(SessionId session_id, const proto::SessionRecord& record,
@@ -111,12 +141,16 @@ void SessionTable::extend(SessionId session_id, TimePoint receipt_time) {
   if (late_session_expiries_.erase(session_id) > 0 && !session.is_expired()) unacknowledged_ids_.insert(session_id);
   session.expiry = std::max(session.expiry, receipt_time + kSessionTerm);
   session.last_renewal_time = get_time();
+  if (session.renewal_slot_index)
+    renewal_slots_[*session.renewal_slot_index].last_renewal_time = session.last_renewal_time;
   session.absence = 0s;
 }
 
 void SessionTable::remove(SessionId session_id) {
   if (const auto entry = sessions_.extract(session_id)) {
     set_relay(*entry.mapped(), std::nullopt);
+    mark_irregular(*entry.mapped());
+    irregular_sessions_.erase(session_id);
     session_index_.erase(session_id);
     ids_by_opening_id_.erase(entry.mapped()->opening_id);
     entry.mapped()->changed.notify_all();
@@ -172,7 +206,7 @@ void SessionTable::detect_write_outage() {
   const auto has_late_recall = [&](const std::shared_ptr<Session>& session) {
     return session->inherited_recall_stall > 0s || std::ranges::any_of(std::views::values(session->recalls), is_late);
   };
-  if (std::ranges::none_of(std::views::values(sessions_), has_late_recall)) return;
+  if (std::ranges::none_of(std::views::values(collect_irregular_sessions()), has_late_recall)) return;
   const ClusterMap& map = cluster_.get_map();
   if (std::exchange(scanned_epoch_, map.get_epoch()) != map.get_epoch()) {
     map.get_groups().visit_changes(0, [&](const proto::GroupRecord& group) {
@@ -196,7 +230,7 @@ bool SessionTable::is_absent(const Session& session) const {
 }
 
 void SessionTable::advance_absences(Duration interval) {
-  for (const auto& [session_id, session] : sessions_) {
+  for (const auto& [session_id, session] : collect_irregular_sessions()) {
     if (is_silent(*session)) session->absence += interval;
   }
 }
@@ -313,6 +347,7 @@ uint64_t SessionTable::add_recall(SessionId session_id, InodeId inode_id, std::o
   if (write_range) *recall.mutable_write_range() = write_range->to_proto();
   Session& session = get(session_id);
   session.recalls.emplace(last_sequence_, PendingRecall{std::move(recall), get_time()});
+  mark_irregular(session);
   announce_recalls(session);
   return last_sequence_;
 }

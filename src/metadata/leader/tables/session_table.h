@@ -28,6 +28,8 @@ namespace dcfs::metadata {
 
 // An announced pause delays other clients no longer than a recall that makes no progress.
 extern const Duration kMaxPauseDuration;
+// After this silence, a session has missed a renewal.
+extern const Duration kMinLateSilence;
 
 struct PendingRecall {
   proto::Recall recall;
@@ -61,7 +63,8 @@ struct Session {
   uint64_t opening_id = 0;
   uint64_t client_id = 0;  // 0 if neither its record nor a renewal has named one.
   TimePoint expiry;
-  TimePoint last_renewal_time;  // When the leader finished with a renewal.
+  TimePoint last_renewal_time;               // When the leader finished with a renewal.
+  std::optional<size_t> renewal_slot_index;  // In its SessionTable, unless it is irregular.
   uint32_t running_renewal_count = 0;
   bool was_silent_before_renewal = false;
   bool is_closing = false;
@@ -135,6 +138,9 @@ class SessionTable {
   std::shared_ptr<Session> find(SessionId session_id) const;
   Session& get(SessionId session_id) const { return *session_index_.at(session_id); }
   const std::map<SessionId, std::shared_ptr<Session>>& get_sessions() const { return sessions_; }
+  // Returns at least the sessions that have missed a renewal, have a recall or an inherited stall, or are closing.
+  // Periodic work visits only these. Each call invalidates the iterators of the result.
+  const std::map<SessionId, std::shared_ptr<Session>>& collect_irregular_sessions();
 
   // No renewal could have arrived until now, which counts like a stall of the leader.
   void record_listener_outage() { stall_detector_.record_stall(); }
@@ -188,11 +194,16 @@ class SessionTable {
   uint64_t add_confirmation_request(SessionId session_id, uint64_t request_id);
 
  private:
+  struct RenewalSlot {
+    TimePoint last_renewal_time;
+    Session* session = nullptr;
+  };
   struct PageInvalidation {
     TimePoint end_time;
     bool is_inherited = false;  // The acknowledgement of the term ends it.
   };
 
+  void mark_irregular(Session& session);
   // No client can write while the manager's election waits, because the drives open only under a manager.
   TimePoint get_last_write_stall_end() const;
   Duration get_recall_stall(const Session& session, const PendingRecall& pending) const;
@@ -203,6 +214,9 @@ class SessionTable {
   std::map<SessionId, std::shared_ptr<Session>> sessions_;
   std::unordered_map<SessionId, std::shared_ptr<Session>> session_index_;  // The same entries, for faster lookups.
   std::unordered_map<uint64_t, SessionId> ids_by_opening_id_;
+  std::map<SessionId, std::shared_ptr<Session>> irregular_sessions_;
+  // One for each other session. They are contiguous, because a visit of each Session costs several cache misses.
+  std::vector<RenewalSlot> renewal_slots_;
   RelayTable relays_;
   // The inherited sessions that have not acknowledged the term. Those with a known expiry are only in the second.
   std::set<SessionId> unacknowledged_ids_;

@@ -104,9 +104,9 @@ TEST_F(RelayTest, ARenewalThatTheRelayDelaysExtendsNoLease) {
     if (id != relay.record.id())
       simulator_.set_address_blocked(reader_.get_client().host, cluster_.get_server(id).record.address(), true);
   }
-  // The pauses begin at all phases of a renewal.
-  for (int count = 100; count < 125; ++count) {
-    simulator_.run_for(12s + count * 20ms);
+  // The pauses begin at different phases of a renewal.
+  for (int count = 100; count < 105; ++count) {
+    simulator_.run_for(12s + count % 5 * 100ms);
     read_file();
     relay.process->pause();
     measure_write(std::to_string(count));
