@@ -10,7 +10,7 @@ and kept it for a minute after its last use. 12,000 processes that started and t
 | Option | Verdict |
 | --- | --- |
 | Renew less often | Not built. The lease must outlast a failover, which leaves a factor of 2.4 at most. |
-| One session for each host, or renewals batched through servers | Not built. Only these help sessions that are in use or have open files. |
+| One session for each host, or renewals batched through servers | See [relays.md](relays.md). Only these help sessions that are in use or have open files. |
 | A short idle timeout everywhere | Not built. A small cluster would lose its clients' caches for no gain. |
 | An idle timeout that falls with the square of the shard's session count | Chosen: 60 s up to 1,000 sessions, and 2 s from 5,500. |
 

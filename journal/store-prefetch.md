@@ -30,6 +30,14 @@ links for 10 s, on a loaded machine. The two versions alternated.
 
 The remaining change was not traced. The request that reveals the cold store still blocks the thread, for several blocks. Ten million files were not tried.
 
+## Log entries and scans
+
+One purge reads up to 512 inodes on all five replicas at once. A list of the keys for each command would duplicate the state machine, so the prefetch is a dry run of the command
+on a discarded overlay. The replica applies nothing meanwhile, and first writes its cached updates, without which the dry run would see a linked inode and skip its extents.
+Creates and other small commands get no dry run. On a cold store the others cost two or three executions, which was not measured.
+Garbage checks, the pages of `fsck` and of a recount, the two queues and the measurement of reclaimable space are prefetched too.
+
 ## Not done
 
-The application of log entries, background work and the scans of `fsck` still read on the thread. Only the first of those has a time limit for each step.
+Exports, snapshots, the planning of a compaction and the loading of a new leader's tables still read on the thread. An executor for each replica was considered again and not built:
+240 servers have 205 replicas, so few share a thread, and it would not protect a replica from its own reads.
