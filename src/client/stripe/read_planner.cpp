@@ -107,7 +107,8 @@ std::optional<StripeBlocks> ReadPlanner::plan_reconstruction(const StripeBlocks&
   PieceMask sources = 0;
   for (size_t rank = 0; rank < layout_.data_count; ++rank) sources |= get_piece_bit(rank);
   // A repair has one more source to wait for, which pays only if it spares blocks of the data pieces.
-  if (candidates.size() > layout_.data_count && std::get<size_t>(candidates[layout_.data_count - 2]) > 0) {
+  if (layout_.data_count > 1 && candidates.size() > layout_.data_count &&
+      std::get<size_t>(candidates[layout_.data_count - 2]) > 0) {
     const PieceMask repair_sources = sources | get_piece_bit(layout_.data_count);
     if (can_repair(layout_, repair_sources, get_piece_mask(targets))) sources = repair_sources;
   }
