@@ -11,6 +11,7 @@
 #include "admin/replica_check.h"
 #include "admin/stripe_scan.h"
 #include "cluster/generation.h"
+#include "cluster/trash.h"
 #include "common/timeouts.h"
 #include "proto/recovery.pb.h"
 
@@ -147,7 +148,8 @@ class Checker {
   // Finds one name of a degraded file, and all of an unavailable one, which ends only with its last link.
   Task<std::map<InodeId, std::vector<std::string>>> find_paths() {
     std::map<InodeId, std::vector<std::string>> paths;
-    std::vector<std::pair<InodeId, std::string>> directories{{kRootInode, ""}};
+    std::vector<std::pair<InodeId, std::string>> directories{{kTrashInode, std::string(kTrashPathPrefix)},
+                                                             {kRootInode, ""}};
     std::set<ShardId> failed_shards;
     while ((paths.size() < affected_files_.size() || report_.unavailable_stripe_count > 0) && !directories.empty()) {
       const auto [directory, path] = std::move(directories.back());

@@ -1,5 +1,6 @@
 #include "cli/client_tasks.h"
 
+#include <fmt/chrono.h>
 #include <pwd.h>
 
 #include "common/inode_number.h"
@@ -40,5 +41,7 @@ std::string get_user_name(uint32_t user_id) {
   const passwd* user = getpwuid(user_id);
   return user == nullptr ? std::to_string(user_id) : user->pw_name;
 }
+
+std::string format_wall_time(int64_t time_ns) { return fmt::format("{:%FT%TZ}", fmt::gmtime(Duration(time_ns) / 1s)); }
 
 }  // namespace dcfs

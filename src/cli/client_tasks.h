@@ -26,5 +26,7 @@ Status add_path_context(const Status& status, const std::string& path);
 
 // Returns the name of the user on this host, or else the id.
 std::string get_user_name(uint32_t user_id);
+// Returns the time in UTC, in the format of RFC 3339.
+std::string format_wall_time(int64_t time_ns);
 
 }  // namespace dcfs

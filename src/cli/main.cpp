@@ -18,6 +18,7 @@ void add_commands(CLI::App& app) {
   dcfs::add_fsck_command(app);
   dcfs::add_volume_commands(app);
   dcfs::add_usage_command(app);
+  dcfs::add_trash_commands(app);
   dcfs::add_locate_command(app);
   dcfs::add_tool_commands(app);
   dcfs::add_manual_command(app);

@@ -6,6 +6,7 @@
 
 #include "cli/client_tasks.h"
 #include "client/volume/volume_calls.h"
+#include "cluster/trash.h"
 #include "common/timeouts.h"
 
 namespace dcfs {
@@ -53,6 +54,15 @@ void add_volume_options(CLI::App& command, VolumeArguments& arguments) {
       command, "--inode-limit", parse_count, [&settings](uint64_t limit) { settings.set_inode_limit(limit); },
       "The maximum number of files, directories and links")
       ->type_name("N");
+  const auto parse_retention = [&settings](const std::string& text) {
+    const Result<Duration> retention = parse_duration(text);
+    if (!retention.is_ok()) throw CLI::ValidationError("--trash-retention", retention.get_status().get_message());
+    settings.set_trash_retention_ms(*retention / 1ms);
+  };
+  command
+      .add_option_function<std::string>("--trash-retention", parse_retention,
+                                        "How long the trash keeps an entry. Initially 7d.")
+      ->type_name("DURATION");
 }
 
 Json describe_limit(uint64_t limit) { return limit == 0 ? Json() : Json(limit); }
@@ -66,7 +76,8 @@ void print_volumes_as_json(const proto::ListVolumes::Response& response) {
                        {"unlinked_bytes", volume.usage().unlinked_bytes()},
                        {"inodes", volume.usage().inode_count()},
                        {"byte_limit", describe_limit(settings.byte_limit())},
-                       {"inode_limit", describe_limit(settings.inode_limit())}});
+                       {"inode_limit", describe_limit(settings.inode_limit())},
+                       {"trash_retention_seconds", to_seconds(get_trash_retention(settings))}});
   }
   print_json({{"volumes", volumes}});
 }

@@ -167,9 +167,9 @@ class MetadataService::Dispatcher {
                 GetExtents, ReadDirectory, CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease,
                 AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock,
                 GetShardStatistics>(Role::kClient);
-    add_methods<ListVolumes, GetShardUsage, SummarizeTrees>(Role::kClient);
+    add_methods<ListVolumes, GetShardUsage, SummarizeTrees, ListTrash, PurgeTrashEntry>(Role::kClient);
     add_methods<CreateVolume, UpdateVolume, DeleteVolume>(Role::kAdministrator);
-    add_methods<SetQuotaShares>(Role::kServer);
+    add_methods<SetQuotaShares, PurgeDirectory>(Role::kServer);
     add_methods<ListStripes, ListDanglingExtents, RecountShard, RepairNamespace, EndNamespaceRepair, PurgeUnlinkedInode,
                 ProtectBackup, ReleaseBackupPins>(Role::kAdministrator);
     add_methods<InspectClient, EvictClient>(Role::kAdministrator);

@@ -9,6 +9,7 @@
 #include "proto/metadata_state.pb.h"
 #include "proto/rebuild.pb.h"
 #include "proto/storage.pb.h"
+#include "proto/trash.pb.h"
 #include "proto/volumes.pb.h"
 #include "simulation/system/support/simulated_cluster.h"
 
@@ -45,8 +46,8 @@ class RequestSender {
                   ResolveStripes, ListStripes, ListDanglingExtents, GetShardStatistics, InspectInode,
                   PrepareTransaction, FinishTransaction, GetTransactionState, WritePiece, ReadPiece, VerifyPieces,
                   DeleteStripes, StartGroupTasks, PrepareRebuild, InventorySlots, StoreRebuiltPiece, CopyExtents,
-                  CreateVolume, UpdateVolume, DeleteVolume, ListVolumes, GetShardUsage, SetQuotaShares,
-                  SummarizeTrees>();
+                  CreateVolume, UpdateVolume, DeleteVolume, ListVolumes, GetShardUsage, SetQuotaShares, SummarizeTrees,
+                  ListTrash, PurgeTrashEntry, PurgeDirectory>();
     }
     cluster_.get_simulator().run_for(2s);
   }

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "admin/recovery/namespace_snapshot.h"
+#include "cluster/trash.h"
 #include "common/inode_number.h"
 
 namespace dcfs::recovery {
@@ -126,7 +127,7 @@ class NamespaceAuditor {
       if (&link == kept) continue;
       remove_link(link, id, directory.parent == 0 ? "its directory does not exist" : "its directory has moved");
     }
-    if (directory.parent == 0 || id == kRootInode) return;
+    if (directory.parent == 0 || id == kRootInode || id == kTrashInode) return;
     const proto::EntryRecord entry = make_entry(id, S_IFDIR);
     if (kept == nullptr) {
       repairs_.push_back({{}, entry, "a directory had no name", directory.volume_id});
@@ -148,6 +149,7 @@ class NamespaceAuditor {
     std::string path;
     for (const Link* current = &link;;) {
       path.insert(0, "/" + current->name);
+      if (current->directory == kTrashInode) return std::string(kTrashPathPrefix) + path;
       const auto parent = directories_.find(current->directory);
       if (current->directory == kRootInode || parent == directories_.end()) return path;
       if (parent->second.kept_link == nullptr) return "/lost+found/" + make_lost_name(current->directory) + path;

@@ -31,6 +31,8 @@ class PathOperations {
   Task<Status> create_link(std::string_view existing_path, std::string_view new_path);
   Task<Status> remove(std::string_view path, bool is_directory);
   Task<Status> rename(std::string_view source_path, std::string_view target_path, unsigned flags);
+  Task<Status> move_to_trash(std::string_view path, std::string_view id);
+  Task<Status> restore_from_trash(VolumeId volume_id, std::string_view id, std::string_view path);
 
   Task<Status> set_mode(std::string_view path, uint32_t mode);
   Task<Status> set_owner(std::string_view path, uid_t user_id, gid_t group_id);

@@ -41,6 +41,13 @@ bool Identity::is_in_group(uint32_t group_id) const {
   return std::ranges::find(group_ids_, group_id) != group_ids_.end();
 }
 
+proto::TrashUser Identity::make_trash_user() const {
+  proto::TrashUser user;
+  user.set_user_id(user_id_);
+  user.mutable_group_ids()->Assign(group_ids_.begin(), group_ids_.end());
+  return user;
+}
+
 NewInode Identity::make_new_inode(const proto::Attributes& directory, uint32_t mode) const {
   // The file inherits the directory's group, whose privileges only a member may hand out.
   if ((directory.mode() & S_ISGID) && !is_root() && !is_in_group(directory.group_id())) {

@@ -21,6 +21,7 @@ class Identity {
 
   bool is_root() const { return user_id_ == 0; }
   bool is_in_group(uint32_t group_id) const;
+  proto::TrashUser make_trash_user() const;
   // `mode` has the file type. Applies the umask, except to a symbolic link.
   NewInode make_new_inode(const proto::Attributes& directory, uint32_t mode) const;
 

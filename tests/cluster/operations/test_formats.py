@@ -20,6 +20,12 @@ def use_volumes(cluster, mount):
     paths = list(mount.iterdir())
     inode_count = int(run_command("du", "--inodes", "-s", mount).stdout.split()[0])
     assert json.loads(cluster.run_client_command("usage", "--json", "/").stdout)["inodes"] == inode_count
+    expected = describe_tree(mount)
+    entry_ids = [cluster.run_client_command("trash add", f"/{path.name}").stdout.strip() for path in paths]
+    assert os.listdir(mount) == []
+    for entry_id in entry_ids:
+        cluster.run_client_command("trash restore", "/", entry_id)
+    assert describe_tree(mount) == expected
     cluster.run_client_command("volume create", "team", "--byte-limit", "1GiB")
     run_command("cp", "-a", "--attributes-only", *paths, mount / "team")
     assert json.loads(cluster.run_client_command("usage", "--json", "/team").stdout)["inodes"] == inode_count

@@ -84,3 +84,35 @@ def test_usage_and_limits_are_reported(cluster):
     ]:
         result = cluster.run_client_command(command, *arguments, check=False)
         assert result.returncode != 0 and message in result.stderr, result.stderr
+
+
+def test_the_trash_hides_restores_and_purges_a_tree(cluster):
+    cluster.run_client_command("volume create", "team", "--trash-retention", "1d")
+    volume = cluster.mount() / "team"
+    (volume / "tree/directory").mkdir(parents=True)
+    (volume / "tree/directory/file").write_bytes(b"data")
+    cluster.run_client_command("volume set", "team", "--inode-limit", "1")
+
+    entry_id = cluster.run_client_command("trash add", "/team/tree").stdout.strip()
+    assert os.listdir(volume) == [] and not (volume / "tree/directory/file").exists()
+    (entry,) = json.loads(cluster.run_client_command("trash list", "--json", "team").stdout)["entries"]
+    assert (entry["id"], entry["path"], entry["state"]) == (entry_id, "/team/tree", "retained")
+    for command, *arguments, message in [
+        ("trash add", "/team", "is the root of a volume"),
+        ("trash add", "/", "the root"),
+        ("trash add", "/team/absent", "/team/absent"),
+        ("trash restore", "team", "123", 'no entry "123"'),
+        ("trash restore", "team", entry_id, "--to", "/team/absent/tree", "'absent' does not exist"),
+        ("trash purge", "team", "expected an ID, or --all"),
+        ("volume delete", "team", "the trash of volume team is not empty"),
+    ]:
+        result = cluster.run_client_command(command, *arguments, check=False)
+        assert result.returncode != 0 and message in result.stderr, result.stderr
+    cluster.run_client_command("trash restore", "team", entry_id)
+    assert (volume / "tree/directory/file").read_bytes() == b"data"
+
+    cluster.run_client_command("trash add", "/team/tree")
+    cluster.run_client_command("trash purge", "--all", "--wait", "team")
+    assert get_usage(cluster, "/team") == {"bytes": 0, "inodes": 1}
+    cluster.run_client_command("volume delete", "team")
+    assert not volume.exists()

@@ -8,6 +8,7 @@
 namespace dcfs::faults {
 namespace {
 
+constexpr char kDirectoryPath[] = "/small/directory";
 constexpr uint64_t kSmallByteLimit = 64 * kKiB;
 constexpr uint64_t kWriteLength = 5000;
 constexpr Duration kWriteInterval = 50ms;
@@ -66,6 +67,9 @@ Task<Status> VolumeWorkload::run_cycle() {
                            co_await files.create_inode(small_volume_id_, "directory", {.mode = S_IFDIR | 0755}));
   const Buffer data = data_.slice(random_.draw_integer(0, kWriteLength), kMaxWriteCount * kWriteLength);
   DCFS_CO_ASSIGN_OR_RETURN(const uint64_t length, co_await fill_file(directory.inode_id(), data));
+  TrashClient trash(*client_.cluster, files, identity_);
+  DCFS_CO_ASSIGN_OR_RETURN(std::string id, co_await trash.add_path(kDirectoryPath));
+  DCFS_CO_RETURN_IF_ERROR(co_await trash.restore_entry(small_volume_id_, id, kDirectoryPath));
   DCFS_CO_ASSIGN_OR_RETURN(const Buffer contents, co_await read_file(files, directory.inode_id(), "file"));
   if (contents.get_string_view() != data.get_string_view().substr(0, length)) {
     co_return make_error(ErrorCode::kCorruption, "the file differs from the {} accepted bytes", length);
@@ -76,8 +80,14 @@ Task<Status> VolumeWorkload::run_cycle() {
   truncation.set_inode_id(file.inode_id());
   truncation.set_size(0);
   DCFS_CO_RETURN_IF_ERROR(co_await files.set_attributes(truncation));
-  DCFS_CO_RETURN_IF_ERROR(co_await files.remove(directory.inode_id(), "file", /*is_directory=*/false));
-  co_return co_await files.remove(small_volume_id_, "directory", /*is_directory=*/true);
+  for (const std::string name : {"first", "second", "third"}) {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto child,
+                             co_await files.create_inode(directory.inode_id(), name, {.mode = S_IFDIR | 0755}));
+    DCFS_CO_RETURN_IF_ERROR(co_await files.link(file.inode_id(), child.inode_id(), "link"));
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(id, co_await trash.add_path(kDirectoryPath));
+  DCFS_CO_RETURN_IF_ERROR(co_await trash.start_purge(small_volume_id_, id));
+  co_return (co_await trash.wait_for_purges(small_volume_id_, {id}, TimePoint::max())).get_status();
 }
 
 Task<Result<uint64_t>> VolumeWorkload::fill_file(InodeId directory, Buffer data) {

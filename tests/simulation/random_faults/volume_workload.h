@@ -1,11 +1,13 @@
 #pragma once
 
+#include "client/volume/trash_client.h"
 #include "simulation/random_faults/random.h"
 #include "simulation/system/support/simulated_cluster.h"
 
 namespace dcfs::faults {
 
-// Creates a volume for the Workload, and a small one that a further client repeatedly fills, verifies and empties.
+// Creates a volume for the Workload, and a small one that a further client repeatedly fills, moves to the trash,
+// restores, verifies and purges.
 class VolumeWorkload {
  public:
   VolumeWorkload(SimulatedCluster& cluster, uint64_t seed);
@@ -26,6 +28,7 @@ class VolumeWorkload {
   SimulatedCluster& cluster_;
   Random random_;
   const Buffer data_;
+  const Identity identity_{0, {0}, Identity::kAllCapabilities};
   SimulatedClient& administrator_;
   SimulatedClient& client_;
   VolumeId workload_volume_id_ = 0;

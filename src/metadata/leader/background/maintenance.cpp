@@ -8,6 +8,7 @@
 #include "metadata/leader/background/deletion_sender.h"
 #include "metadata/leader/orphan_holders.h"
 #include "metadata/leader/revocation.h"
+#include "metadata/leader/trash/trash.h"
 #include "metadata/leader/volumes/quota_enforcement.h"
 
 namespace dcfs::metadata {
@@ -248,7 +249,10 @@ void start_maintenance(Leadership& leadership) {
   leadership.scope.spawn(log_orphan_holders(leadership));
   leadership.scope.spawn(send_deletions(leadership));
   leadership.scope.spawn(recall_leases_over_quota(leadership));
-  if (leadership.shard_id == kRootShard) leadership.scope.spawn(leadership.quota_coordinator.refresh_periodically());
+  if (leadership.shard_id == kRootShard) {
+    leadership.scope.spawn(leadership.quota_coordinator.refresh_periodically());
+    leadership.scope.spawn(purge_trash(leadership));
+  }
 }
 
 }  // namespace dcfs::metadata

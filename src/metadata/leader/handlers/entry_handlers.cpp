@@ -101,6 +101,8 @@ template <typename Request>
 Task<Result<proto::Outcome>> mutate_entry(Leadership& leadership, const Request& request,
                                           Task<Result<proto::Outcome>> (*attempt)(Leadership&, const Request&)) {
   DCFS_CO_RETURN_IF_ERROR(check_local_directory(leadership, request.directory_id()));
+  if (request.directory_id() == kTrashInode)
+    co_return Status(ErrorCode::kNotPermitted, "only a rename may change the trash directory");
   const auto guard = co_await lock_name(leadership, request.directory_id(), request.name());
   co_return co_await run_mutation(leadership, request.header(), [&] { return attempt(leadership, request); });
 }

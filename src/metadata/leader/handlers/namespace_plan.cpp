@@ -5,6 +5,7 @@
 #include "common/timeouts.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/recall.h"
+#include "metadata/leader/trash/trash.h"
 #include "metadata/state/namespace_change.h"
 
 namespace dcfs::metadata {
@@ -13,6 +14,7 @@ namespace {
 using proto::InspectInode;
 
 Response<InspectInode> inspect_local_inode(Leadership& leadership, const InspectInode::Request& request) {
+  if (request.inode_id() == kTrashInode) DCFS_CO_RETURN_IF_ERROR(co_await ensure_trash_directory(leadership));
   DCFS_CO_ASSIGN_OR_RETURN(
       const Claim claim, co_await leadership.claims.acquire_unless_in_doubt(request.inode_id(), ClaimMode::kRead, {},
                                                                             DirectoryAccess::for_name(request.name())));

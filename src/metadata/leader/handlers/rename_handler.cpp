@@ -3,6 +3,7 @@
 #include "metadata/leader/handlers/coordinator.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/mutation.h"
+#include "metadata/leader/trash/trash.h"
 #include "metadata/leader/volumes/volume_rules.h"
 
 namespace dcfs::metadata {
@@ -76,7 +77,12 @@ Task<Result<NamespacePlan>> plan_rename(Leadership& leadership, const proto::Ren
   DCFS_CO_ASSIGN_OR_RETURN(const auto found,
                            co_await inspect_name(leadership, target_parent_id, request.target_name()));
   const proto::EntryRecord& target = found.entry();
-  DCFS_CO_RETURN_IF_ERROR(co_await check_rename_volumes(leadership, request, source, found));
+  proto::EntryRecord moved = source;
+  if (involves_trash(request)) {
+    DCFS_CO_ASSIGN_OR_RETURN(moved, make_trash_rename_entry(leadership, request, source, found.inode().attributes()));
+  } else {
+    DCFS_CO_RETURN_IF_ERROR(co_await check_rename_volumes(leadership, request, source, found));
+  }
   DCFS_CO_RETURN_IF_ERROR(check_target(request, target));
   DCFS_CO_RETURN_IF_ERROR(check_expected_entries(request.preconditions(), source.inode_id(), target.inode_id()));
 
@@ -92,7 +98,7 @@ Task<Result<NamespacePlan>> plan_rename(Leadership& leadership, const proto::Ren
     DCFS_CO_ASSIGN_OR_RETURN(replacement, plan_whiteout(leadership, request, plan));
   }
   plan.add_set_entry(source_parent_id, request.source_name(), source.inode_id(), replacement);
-  plan.add_set_entry(target_parent_id, request.target_name(), target.inode_id(), source);
+  plan.add_set_entry(target_parent_id, request.target_name(), target.inode_id(), moved);
   DCFS_CO_RETURN_IF_ERROR(
       co_await plan_move(leadership, source, source_parent_id, target_parent_id, request.target_name(), plan));
   if (request.exchange()) {

@@ -86,6 +86,13 @@ Response<proto::DeleteVolume> handle_request(Leadership& leadership, const proto
   if (!volume || volume->id() == 0) co_return proto::DeleteVolume::Response();
   const KeyedMutex::Guard guard = co_await lock_name(leadership, kRootInode, volume->name());
   if (!leadership.volumes.records.contains(volume->id())) co_return proto::DeleteVolume::Response();
+  const std::string trash_prefix = make_trash_name(volume->id());
+  if (const auto entry = leadership.volumes.trash_entries.lower_bound(trash_prefix);
+      entry != leadership.volumes.trash_entries.end() && entry->first.starts_with(trash_prefix)) {
+    co_return make_error(ErrorCode::kBusy,
+                         "the trash of volume {0} is not empty: run `dcfs trash purge --all --wait {0}`",
+                         volume->name());
+  }
   NamespacePlan plan;
   plan.add_set_entry(kRootInode, volume->name(), volume->id(), std::nullopt);
   plan.add_change_links(volume->id(), -1);

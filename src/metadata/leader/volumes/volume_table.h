@@ -2,14 +2,14 @@
 
 #include <map>
 
-#include "cluster/volumes.h"
+#include "cluster/trash.h"
 #include "metadata/state/volumes.h"
 
 namespace dcfs::metadata {
 
 using QuotaShares = google::protobuf::Map<uint64_t, proto::SetQuotaShares::Share>;
 
-// A leader's copy of the shard's volume and usage records, and its shares of the volumes' limits.
+// A leader's copy of the shard's volume, usage and trash records, and its shares of the volumes' limits.
 class VolumeTable {
  public:
   // Follows a change of the stored record.
@@ -19,8 +19,13 @@ class VolumeTable {
   bool has_reached_byte_limit(VolumeId volume_id) const;
   bool has_reached_inode_limit(VolumeId volume_id) const;
 
-  std::map<VolumeId, proto::VolumeRecord> records;  // Only on the root's shard.
-  std::optional<QuotaShares> shares;                // Unset until this leader has received or requested them.
+  // Returns the wall time at which the purge of the trash entry `name` is due.
+  int64_t get_trash_expiry_time_ns(const std::string& name) const;
+
+  std::map<VolumeId, proto::VolumeRecord> records;          // Only on the root's shard.
+  std::optional<QuotaShares> shares;                        // Unset until this leader has received or requested them.
+  std::map<std::string, proto::EntryRecord> trash_entries;  // By name. Only on the root's shard.
+  Condition trash_changed;
 
  private:
   const proto::Usage& get_total(VolumeId volume_id) const;

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+#include "client/path/path_operations.h"
+#include "cluster/trash.h"
+
+namespace dcfs {
+
+// The trash, as one user sees it: root has access to all entries, and others to their own. See docs/trash.md.
+class TrashClient {
+ public:
+  using Entry = proto::ListTrash::Entry;
+
+  TrashClient(ClusterClient& cluster, FileSystem& file_system, const Identity& identity)
+      : cluster_(cluster), identity_(identity), paths_(file_system, identity) {}
+
+  // Returns the id of the new entry.
+  Task<Result<std::string>> add_path(std::string path);
+  // Returns the oldest first.
+  Task<Result<std::vector<Entry>>> list_entries(VolumeId volume_id);
+  Task<Result<Entry>> find_entry(VolumeId volume_id, std::string id);
+  Task<Status> restore_entry(VolumeId volume_id, std::string id, std::string path);
+  // The purge continues in the background.
+  Task<Status> start_purge(VolumeId volume_id, std::string id);
+  // Returns the entries among `ids` that remain once none is being purged, or at `deadline`.
+  Task<Result<std::vector<Entry>>> wait_for_purges(VolumeId volume_id, std::set<std::string> ids, TimePoint deadline);
+
+ private:
+  ClusterClient& cluster_;
+  const Identity& identity_;
+  library::PathOperations paths_;
+};
+
+}  // namespace dcfs

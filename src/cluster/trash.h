@@ -1,0 +1,22 @@
+#pragma once
+
+#include "cluster/volumes.h"
+#include "proto/trash.pb.h"
+
+namespace dcfs {
+
+inline constexpr Duration kDefaultTrashRetention = 7 * 24h;
+// Stands for the trash directory in the paths of reports.
+inline constexpr std::string_view kTrashPathPrefix = "(trash)";
+
+inline Duration get_trash_retention(const proto::VolumeSettings& settings) {
+  return settings.has_trash_retention_ms() ? std::chrono::milliseconds(settings.trash_retention_ms())
+                                           : kDefaultTrashRetention;
+}
+
+// Returns the name of an entry in the trash directory. With an empty `id`, that is the prefix of the volume's entries.
+inline std::string make_trash_name(VolumeId volume_id, std::string_view id = {}) {
+  return fmt::format("{}-{}", volume_id, id);
+}
+
+}  // namespace dcfs
