@@ -16,9 +16,12 @@ Status run_cluster_task(const std::filesystem::path& config_path, Role role,
 
 Status run_user_task(const std::filesystem::path& config_path,
                      const std::function<Task<Status>(UserContext)>& function) {
-  DCFS_ASSIGN_OR_RETURN(const Identity identity, Identity::read_from_process());
+  DCFS_ASSIGN_OR_RETURN(Identity identity, Identity::read_from_process());
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kClient));
   DCFS_RETURN_IF_ERROR(client->connect_file_system());
+  client->get_loop().run_function([&] {
+    if (client->get_file_system().squashes_root()) identity.squash_root();
+  });
   return client->get_loop().run_task(
       [&] { return function({client->get_cluster(), client->get_file_system(), identity}); });
 }

@@ -57,6 +57,7 @@ void add_fsck_command(CLI::App& app);
 void add_volume_commands(CLI::App& app);
 void add_usage_command(CLI::App& app);
 void add_trash_commands(CLI::App& app);
+void add_credential_commands(CLI::App& app);
 void add_locate_command(CLI::App& app);
 
 }  // namespace dcfs

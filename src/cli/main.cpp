@@ -19,6 +19,7 @@ void add_commands(CLI::App& app) {
   dcfs::add_volume_commands(app);
   dcfs::add_usage_command(app);
   dcfs::add_trash_commands(app);
+  dcfs::add_credential_commands(app);
   dcfs::add_locate_command(app);
   dcfs::add_tool_commands(app);
   dcfs::add_manual_command(app);

@@ -85,7 +85,8 @@ Output run_purge(TrashClient& trash, VolumeId volume_id, const TrashArguments& a
   }
   std::set<std::string> ids;
   for (const Entry& entry : entries) {
-    DCFS_CO_RETURN_IF_ERROR(co_await trash.start_purge(volume_id, entry.id()));
+    const Status status = co_await trash.start_purge(volume_id, entry.id());
+    if (!arguments.is_all || status.get_code() != ErrorCode::kNotFound) DCFS_CO_RETURN_IF_ERROR(status);
     ids.insert(entry.id());
   }
   const TimePoint deadline = arguments.should_wait ? TimePoint::max() : get_time() + kDefaultPurgeWait;

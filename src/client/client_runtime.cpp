@@ -131,6 +131,7 @@ void ClientRuntime::create_file_system() {
   while (options.client_id == 0) options.client_id = get_random()();
   client_id_ = options.client_id;
   options.transfer_threads = transfer_threads_.get();
+  options.credential_id = credential_.get_credential_id();
   file_system_ = std::make_unique<FileSystem>(*cluster_, options);
   scope_ = std::make_unique<TaskScope>();
   reporter_ = std::make_unique<client::ClientReporter>(*cluster_, *file_system_,

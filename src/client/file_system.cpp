@@ -10,6 +10,7 @@
 #include "client/types/posix_types.h"
 #include "client/upgrade/client_state.h"
 #include "client/volume/volume_calls.h"
+#include "cluster/team_credentials.h"
 #include "common/inode_number.h"
 #include "common/timeouts.h"
 
@@ -41,6 +42,7 @@ uint64_t get_memory_share(const FileSystemOptions& options, uint64_t sixteenths)
 struct FileSystem::Components : client::SessionObserver {
   Components(ClusterClient& cluster_client, const FileSystemOptions& options)
       : cluster(cluster_client),
+        credential_id(options.credential_id),
         client_id(options.client_id),
         stripe_reader(cluster,
                       std::make_shared<DriveMonitor>(cluster, options.transfer_threads, options.io_timeout_extension),
@@ -112,7 +114,13 @@ struct FileSystem::Components : client::SessionObserver {
 
   client::ClientTables get_tables() { return {sessions, locks, files, statistics}; }
 
+  // Returns null without a team credential.
+  const proto::CredentialRecord* find_credential() const {
+    return credential_id == 0 ? nullptr : cluster.get_map().get_credentials().find(credential_id);
+  }
+
   ClusterClient& cluster;
+  const CredentialId credential_id;
   const uint64_t client_id;
   StripeReader stripe_reader;
   StripeWriter stripe_writer;
@@ -253,7 +261,14 @@ Task<Result<proto::Attributes>> FileSystem::create_complete_file(InodeId directo
 
 Task<Result<FileHandle>> FileSystem::open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions,
                                           Caller caller) {
-  return components_->files.open(inode, flags, std::move(preconditions), components_->make_guard(std::move(caller)));
+  // The shard would refuse only the first write.
+  if (const proto::CredentialRecord* credential = components_->find_credential(); credential && flags.is_writable) {
+    DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                             co_await get_attributes(inode, RemoteWrites::kIgnored));
+    DCFS_CO_RETURN_IF_ERROR(check_grant(*credential, attributes.volume_id(), /*is_write=*/true));
+  }
+  co_return co_await components_->files.open(inode, flags, std::move(preconditions),
+                                             components_->make_guard(std::move(caller)));
 }
 
 Task<Result<BufferChain>> FileSystem::read(FileHandle handle, uint64_t offset, uint64_t length,
@@ -503,6 +518,11 @@ Task<Result<typename Method::Response>> call_until_io_timeout(ClusterClient& clu
 }
 
 }  // namespace
+
+bool FileSystem::squashes_root() const {
+  const proto::CredentialRecord* credential = components_->find_credential();
+  return credential != nullptr && credential->squashes_root();
+}
 
 Task<Result<proto::GetCapacity::Response>> FileSystem::get_capacity() {
   return call_until_io_timeout<proto::GetCapacity>(components_->cluster, *components_->stripe_reader.get_monitor(),

@@ -12,6 +12,7 @@
 #include "cluster/cluster_client.h"
 #include "proto/manager.pb.h"
 #include "proto/metadata.pb.h"
+#include "runtime/rpc/role.h"
 
 namespace dcfs {
 
@@ -32,7 +33,8 @@ struct FileSystemOptions {
   EndpointPool* transfer_threads = nullptr;  // Optional. It must outlive the FileSystem.
   std::string host_name = {};                // Identifies the client in the events of the cluster.
   Duration io_timeout_extension{};  // How much longer than by default a call waits for a cluster that does not answer.
-  uint64_t client_id = 0;           // A client without one cannot be evicted.
+  CredentialId credential_id = 0;
+  uint64_t client_id = 0;  // A client without one cannot be evicted.
 };
 
 // One client of the file system, by inode id. It is coherent with every other client, and checks no permissions.
@@ -196,6 +198,8 @@ class FileSystem {
   // True if a lock on `inode` was lost and has not been released since.
   bool has_lost_lock(InodeId inode) const;
 
+  // True if the credential requires that root acts as the user kSquashedId.
+  bool squashes_root() const;
   Task<Result<proto::GetCapacity::Response>> get_capacity();
   // Returns the figures of statvfs() for `inode`. In a volume, they show its limits and its usage.
   Task<Result<struct statvfs>> get_statistics(InodeId inode);

@@ -71,6 +71,9 @@ void ClusterMap::retire_older_records() {
     raft_group.clear_leader_address();
     raft_group.clear_awaits_check();
   });
+  credentials_.edit_older_records(first_epoch_, [](proto::CredentialRecord& credential) {
+    if (credential.id() != 0) credential.set_state(proto::CredentialRecord::REVOKED);
+  });
   settings_ = {};
   const auto old_records = std::exchange(setting_records_, {});
   for (const auto& [key, record] : old_records.get_records()) {
@@ -94,6 +97,7 @@ void ClusterMap::apply(const proto::MapDelta& delta) {
   groups_.apply(delta);
   for (const auto& record : delta.raft_groups()) raft_groups_.put(record.id(), record);
   for (const auto& record : delta.settings()) put_setting(record);
+  for (const auto& record : delta.credentials()) credentials_.put(record.id(), record);
   epoch_ = std::max(epoch_, delta.epoch());
   if (const uint64_t first_epoch = get_published_first_term(kManagerRaftGroup); first_epoch > first_epoch_) {
     first_epoch_ = first_epoch;
@@ -160,6 +164,7 @@ void ClusterMap::add_small_tables(proto::MapDelta& delta) const {
   copy_changes(drives_, delta.mutable_drives());
   copy_changes(raft_groups_, delta.mutable_raft_groups());
   copy_changes(setting_records_, delta.mutable_settings());
+  copy_changes(credentials_, delta.mutable_credentials());
 }
 
 uint64_t get_failure_domain(const proto::ServerRecord& server) {

@@ -75,6 +75,7 @@ class ClusterMap {
   const GroupMirror& get_groups() const { return groups_; }
   const RecordTable<RaftGroupId, proto::RaftGroupRecord>& get_raft_groups() const { return raft_groups_; }
   const RecordTable<std::string, proto::SettingRecord>& get_setting_records() const { return setting_records_; }
+  const RecordTable<uint64_t, proto::CredentialRecord>& get_credentials() const { return credentials_; }
 
   // The usable shards are 0 to this count - 1. A shard counts once it has had a leader.
   uint32_t get_shard_count() const;
@@ -128,6 +129,7 @@ class ClusterMap {
   GroupMirror groups_;
   RecordTable<RaftGroupId, proto::RaftGroupRecord> raft_groups_;
   RecordTable<std::string, proto::SettingRecord> setting_records_;
+  RecordTable<uint64_t, proto::CredentialRecord> credentials_;
 };
 
 // Returns a number that is equal for exactly the servers of one failure domain.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/timeouts.h"
+#include "proto/credentials.pb.h"
 #include "proto/relay.pb.h"
 
 namespace dcfs {
@@ -38,7 +39,9 @@ Task<Result<std::string>> forward_on_route(RpcEndpoint& endpoint, Route route, M
 }
 
 Task<Result<proto::ForwardCall::Response>> forward_call(RpcEndpoint& endpoint, const ClusterMap& map,
-                                                        proto::ForwardCall::Request request, Role caller_role) {
+                                                        proto::ForwardCall::Request request,
+                                                        const CallContext& context) {
+  const Role caller_role = context.caller_role;
   DCFS_CO_RETURN_IF_ERROR(check_forwardable(request.method_id()));
   const auto is_destination = [&](const auto& entry) {
     return entry.second.address() == request.address() ||
@@ -49,6 +52,16 @@ Task<Result<proto::ForwardCall::Response>> forward_call(RpcEndpoint& endpoint, c
   }
   const Duration timeout = std::min<Duration>(request.timeout_ms() * 1ms, timeouts::kMaxLongPollDuration * 2);
   proto::ForwardCall::Response response;
+  if (caller_role == Role::kTeam) {
+    proto::RunForwardedCall::Request call;
+    call.set_credential_id(context.credential_id);
+    call.set_method_id(request.method_id());
+    call.set_message(std::move(*request.mutable_message()));
+    DCFS_CO_ASSIGN_OR_RETURN(
+        auto reply, co_await endpoint.call<proto::RunForwardedCall>(request.address(), std::move(call), {timeout}));
+    response.set_message(std::move(*reply.mutable_message()));
+    co_return response;
+  }
   DCFS_CO_ASSIGN_OR_RETURN(
       *response.mutable_message(),
       co_await endpoint.forward_call(request.address(), request.method_id(), std::move(*request.mutable_message()),

@@ -41,6 +41,7 @@ Task<Result<std::string>> forward_on_route(RpcEndpoint& endpoint, Route route, M
 
 // The relay's side of a route.
 Task<Result<proto::ForwardCall::Response>> forward_call(RpcEndpoint& endpoint, const ClusterMap& map,
-                                                        proto::ForwardCall::Request request, Role caller_role);
+                                                        proto::ForwardCall::Request request,
+                                                        const CallContext& context);
 
 }  // namespace dcfs

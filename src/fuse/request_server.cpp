@@ -175,6 +175,7 @@ void RequestServer::start_operation(fuse_req_t request, Arguments... arguments) 
   RequestServer& server = get_server(request);
   server.state_->sizes.record_request(fuse_req_ctx(request)->pid);
   server.operations_.start(request, [&](Request& started) {
+    if (server.file_system_.squashes_root()) started.squash_root();
     return (unwrap_group(server.*kGroup).*kOperation)(started, copy_argument(arguments)...);
   });
 }

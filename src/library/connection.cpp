@@ -181,7 +181,11 @@ Result<std::shared_ptr<Connection>> Connection::create(const std::filesystem::pa
   lock.unlock();
 
   std::shared_ptr<Connection> connection(registered, destroy);
-  const Status status = connection->run_call([&] { return connection->runtime_->start_file_system(); });
+  const Status status = connection->run_call([&]() -> Task<Status> {
+    DCFS_CO_RETURN_IF_ERROR(co_await connection->runtime_->start_file_system());
+    if (connection->get_file_system().squashes_root()) connection->identity_.squash_root();
+    co_return Status();
+  });
   if (status.is_ok()) return connection;
   check_free_descriptor();
   return status;

@@ -69,7 +69,7 @@ class Connection {
   void cancel_calls();
 
   const uint64_t process_generation_;
-  const Identity identity_;
+  Identity identity_;
   std::mutex mutex_;           // Guards the next two.
   bool is_shut_down_ = false;  // Only the loop sets it.
   std::map<const void*, std::function<void()>> shutdown_handlers_;

@@ -85,6 +85,7 @@ Leader::Leader(ClusterClient& cluster, Replica& replica, ManagerState& state)
   if (state.get_cluster().is_initialized()) replica_placer_.enable_shards();
   scope_.spawn(probe_previous_leader());
   scope_.spawn(run_control_loop());
+  scope_.spawn(expire_credentials());
   scope_.spawn(keep_workers_connected(cluster));
 }
 

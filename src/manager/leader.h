@@ -15,6 +15,7 @@
 #include "manager/rebuild/task_dispatcher.h"
 #include "manager/replicas/replica_placer.h"
 #include "manager/replicas/shard_statistics.h"
+#include "proto/credentials.pb.h"
 #include "proto/monitoring.pb.h"
 #include "proto/recovery.pb.h"
 #include "raft/host/replica.h"
@@ -54,6 +55,10 @@ class Leader {
   Answer<proto::RecordEviction> handle(proto::RecordEviction::Request request);
   Answer<proto::ReportLostWriters> handle(proto::ReportLostWriters::Request request);
   Answer<proto::RecordBackup> handle(proto::RecordBackup::Request request);
+  // In credential_handlers.cpp.
+  Answer<proto::CreateCredential> handle(proto::CreateCredential::Request request);
+  Answer<proto::UpdateCredential> handle(proto::UpdateCredential::Request request);
+  Answer<proto::ListCredentials> handle(proto::ListCredentials::Request request);
   // In upgrade_handlers.cpp.
   Answer<proto::FinalizeUpgrade> handle(proto::FinalizeUpgrade::Request request);
   // In recovery_handlers.cpp.
@@ -74,6 +79,9 @@ class Leader {
   Task<> commit_edit(Edit edit);
   Task<> request_stripe_checks();
   Task<Status> publish_raft_group(proto::RaftGroupRecord record);
+  // The caller has `change_lock_`.
+  Task<> commit_credential(proto::CredentialRecord credential, std::string change);
+  Task<> expire_credentials();
   Task<> probe_previous_leader();
   Task<> probe_late_server(ServerId id);
   // Like Replica::confirm_leadership(), but a confirmation that has just ended counts too.

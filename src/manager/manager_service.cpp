@@ -62,11 +62,11 @@ ManagerService::ManagerService(ClusterClient& cluster) : cluster_(cluster), serv
   add_leader_method<proto::ConfirmDeletions>(Role::kServer);
   add_leader_method<proto::ListBlockedGroups>(Role::kServer);
   add_leader_method<proto::WatchManagerMap>(Role::kClient);
-  add_leader_method<proto::AcquireSpaceCredit>(Role::kClient);
-  add_leader_method<proto::GetCapacity>(Role::kClient);
-  add_leader_method<proto::GetClusterStatus>(Role::kClient);
+  add_leader_method<proto::AcquireSpaceCredit>(Role::kTeam);
+  add_leader_method<proto::GetCapacity>(Role::kTeam);
+  add_leader_method<proto::GetClusterStatus>(Role::kTeam);
   add_leader_method<proto::ListEvents>(Role::kClient);
-  add_leader_method<proto::ReportClientStatistics>(Role::kClient);
+  add_leader_method<proto::ReportClientStatistics>(Role::kTeam);
   add_leader_method<proto::GetClientStatistics>(Role::kClient);
   add_leader_method<proto::ListClients>(Role::kClient);
   add_leader_method<proto::GetBusiestClients>(Role::kClient);
@@ -76,6 +76,9 @@ ManagerService::ManagerService(ClusterClient& cluster) : cluster_(cluster), serv
   add_leader_method<proto::InitializeCluster>(Role::kAdministrator);
   add_leader_method<proto::SetSetting>(Role::kAdministrator);
   add_leader_method<proto::FinalizeUpgrade>(Role::kAdministrator);
+  add_leader_method<proto::CreateCredential>(Role::kAdministrator);
+  add_leader_method<proto::UpdateCredential>(Role::kAdministrator);
+  add_leader_method<proto::ListCredentials>(Role::kAdministrator);
   add_leader_method<proto::SetServiceMode>(Role::kAdministrator);
   add_leader_method<proto::RecordRecovery>(Role::kAdministrator);
   add_leader_method<proto::RecordCheck>(Role::kAdministrator);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/command_fields.h"
+#include "metadata/leader/access/team_access.h"
 #include "metadata/leader/background/compactor.h"
 #include "metadata/leader/background/maintenance.h"
 #include "metadata/leader/call_confirmation.h"
@@ -156,6 +157,23 @@ metadata::Response<Method> run_call(Leadership& leadership, typename Method::Req
   co_return result;
 }
 
+template <typename Method>
+metadata::Response<Method> run_team_call(Leadership& leadership, typename Method::Request& request,
+                                         CredentialId credential_id, const StripeTokens& tokens) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto* credential, find_active_credential(leadership.cluster.get_map(), credential_id));
+  metadata::TeamAccess access(leadership, *credential, tokens);
+  co_return co_await access.run_call<Method>(request, run_call<Method>);
+}
+
+template <typename Method, bool kServesTeams>
+metadata::Response<Method> run_authorized_call(Leadership& leadership, typename Method::Request& request,
+                                               CredentialId credential_id, const StripeTokens& tokens) {
+  if constexpr (kServesTeams) {
+    if (credential_id != 0) return run_team_call<Method>(leadership, request, credential_id, tokens);
+  }
+  return run_call<Method>(leadership, request);
+}
+
 }  // namespace
 
 // Routes each request to the leadership of its shard.
@@ -163,11 +181,11 @@ class MetadataService::Dispatcher {
  public:
   explicit Dispatcher(ClusterClient& cluster) : cluster_(cluster), service_(cluster.get_endpoint()) {
     using namespace proto;
-    add_methods<OpenSession, RenewSession, CloseSession, WaitForRecalls, ReleaseLeases, Lookup, GetAttributes,
-                GetExtents, ReadDirectory, CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease,
-                AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock,
-                GetShardStatistics>(Role::kClient);
-    add_methods<ListVolumes, GetShardUsage, SummarizeTrees, ListTrash, PurgeTrashEntry>(Role::kClient);
+    add_team_methods<OpenSession, RenewSession, CloseSession, WaitForRecalls, ReleaseLeases, Lookup, GetAttributes,
+                     GetExtents, ReadDirectory, CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease,
+                     AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock>();
+    add_methods<GetShardStatistics>(Role::kClient);
+    add_team_methods<ListVolumes, GetShardUsage, SummarizeTrees, ListTrash, PurgeTrashEntry>();
     add_methods<CreateVolume, UpdateVolume, DeleteVolume>(Role::kAdministrator);
     add_methods<SetQuotaShares, PurgeDirectory>(Role::kServer);
     add_methods<ListStripes, ListDanglingExtents, RecountShard, RepairNamespace, EndNamespaceRepair, PurgeUnlinkedInode,
@@ -183,16 +201,29 @@ class MetadataService::Dispatcher {
   }
 
  private:
-  template <typename... Methods>
-  void add_methods(Role minimum_role) {
-    (service_.add_method<Methods>(
-         minimum_role, [this](Methods::Request request, CallContext&) { return dispatch<Methods>(std::move(request)); },
-         kIsCancellable<Methods> ? OnCancellation::kStop : OnCancellation::kContinue),
-     ...);
+  template <typename Method, bool kServesTeams>
+  void add_method(Role minimum_role) {
+    DCFS_CHECK(kServesTeams == (minimum_role == Role::kTeam));
+    service_.add_method<Method>(
+        minimum_role,
+        [this](Method::Request request, CallContext& context) {
+          return dispatch<Method, kServesTeams>(std::move(request), context.credential_id);
+        },
+        kIsCancellable<Method> ? OnCancellation::kStop : OnCancellation::kContinue);
   }
 
-  template <typename Method>
-  metadata::Response<Method> dispatch(Method::Request request) {
+  template <typename... Methods>
+  void add_methods(Role minimum_role) {
+    (add_method<Methods, false>(minimum_role), ...);
+  }
+
+  template <typename... Methods>
+  void add_team_methods() {
+    (add_method<Methods, true>(Role::kTeam), ...);
+  }
+
+  template <typename Method, bool kServesTeams>
+  metadata::Response<Method> dispatch(Method::Request request, CredentialId credential_id) {
     Semaphore::Permit start_permit;
     if constexpr (!kIsUrgent<Method>) start_permit = co_await starting_calls_.acquire();
     const ShardId shard_id = request.header().shard_id();
@@ -207,9 +238,10 @@ class MetadataService::Dispatcher {
     if (kIsChange<Method> ? request.header().has_deadline() : kIsCancellable<Method>) {
       recorder.emplace(leadership, request.header());
     }
-    auto handler = [&leadership, request = std::move(request), start_permit = std::move(start_permit)]() mutable {
+    auto handler = [=, this, &leadership, request = std::move(request),
+                    start_permit = std::move(start_permit)]() mutable {
       start_permit = {};
-      return run_call<Method>(leadership, request);
+      return run_authorized_call<Method, kServesTeams>(leadership, request, credential_id, tokens_);
     };
     auto response = co_await run_in_leader_scope<typename Method::Response>(leadership.scope, std::move(handler));
     if (recorder) recorder->finish();
@@ -217,6 +249,7 @@ class MetadataService::Dispatcher {
   }
 
   ClusterClient& cluster_;
+  const StripeTokens tokens_{cluster_.get_endpoint()};
   LeadershipMap leaderships_;
   Semaphore starting_calls_{kMaxStartingCallCount};
   RpcService service_;

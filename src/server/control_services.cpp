@@ -4,11 +4,23 @@
 
 #include "cluster/group_loader.h"
 #include "common/timeouts.h"
+#include "proto/credentials.pb.h"
 
 namespace dcfs {
 namespace {
 
 constexpr Duration kReplicaReportInterval = 250ms;
+
+Task<Result<proto::RunForwardedCall::Response>> run_forwarded_call(ClusterClient& cluster,
+                                                                   proto::RunForwardedCall::Request request,
+                                                                   CallContext& /*context*/) {
+  DCFS_CO_RETURN_IF_ERROR(find_active_credential(cluster.get_map(), request.credential_id()));
+  proto::RunForwardedCall::Response response;
+  DCFS_CO_ASSIGN_OR_RETURN(*response.mutable_message(),
+                           co_await cluster.get_endpoint().run_team_call(request.credential_id(), request.method_id(),
+                                                                         std::move(*request.mutable_message())));
+  co_return response;
+}
 
 }  // namespace
 
@@ -54,22 +66,23 @@ Task<Status> ControlServices::start() {
       update_replica_reports();
     }
   });
-  service_.add_method<proto::WatchMap>(Role::kClient, [this](proto::WatchMap::Request request, CallContext& context) {
+  service_.add_method<proto::WatchMap>(Role::kTeam, [this](proto::WatchMap::Request request, CallContext& context) {
     return watch_map(std::move(request), context);
   });
   service_.add_method<proto::GetGroups>(
-      Role::kClient,
-      [this](proto::GetGroups::Request request, CallContext&) -> Task<Result<proto::GetGroups::Response>> {
+      Role::kTeam, [this](proto::GetGroups::Request request, CallContext&) -> Task<Result<proto::GetGroups::Response>> {
         co_return serve_groups(cluster_.get_map(), request);
       });
   service_.add_method<proto::ForwardCall>(
-      Role::kClient,
+      Role::kTeam,
       [this](proto::ForwardCall::Request request, CallContext& context) {
-        return forward_call(cluster_.get_endpoint(), cluster_.get_map(), std::move(request), context.caller_role);
+        return forward_call(cluster_.get_endpoint(), cluster_.get_map(), std::move(request), context);
       },
       OnCancellation::kStop);
+  service_.add_method<proto::RunForwardedCall>(Role::kServer, std::bind_front(run_forwarded_call, std::ref(cluster_)),
+                                               OnCancellation::kStop);
   service_.add_method<proto::DescribeServer>(
-      Role::kClient,
+      Role::kTeam,
       [this](proto::DescribeServer::Request, CallContext&) -> Task<Result<proto::DescribeServer::Response>> {
         proto::DescribeServer::Response response;
         *response.mutable_server() = server_;

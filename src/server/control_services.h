@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/cluster_client.h"
+#include "cluster/team_credentials.h"
 #include "manager/manager_service.h"
 #include "metadata/metadata_service.h"
 #include "proto/manager.pb.h"
@@ -40,6 +41,7 @@ class ControlServices {
   const proto::ServerRecord server_;
   const std::shared_ptr<CommitMarkTable> commit_marks_ = std::make_shared<CommitMarkTable>();
   ClusterClient cluster_;
+  PeerAuthorizer peer_authorizer_{cluster_};
   ManagerService manager_;
   MetadataService metadata_;
   RaftHost raft_;

@@ -32,8 +32,8 @@ SimulatedProcess::SimulatedProcess(Simulator& simulator, std::string host, uint6
       local_origin_(simulator.get_time()),
       wall_clock_offset_(kInitialWallTime) {}
 
-std::unique_ptr<Transport> SimulatedProcess::create_transport(Role role) {
-  return create_simulated_transport(*simulator_.network_, *this, role);
+std::unique_ptr<Transport> SimulatedProcess::create_transport(Role role, const KeyDigest& key_digest) {
+  return create_simulated_transport(*simulator_.network_, *this, {role, key_digest});
 }
 
 void SimulatedProcess::run_function(const std::function<void()>& function) {

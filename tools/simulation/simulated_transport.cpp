@@ -194,8 +194,8 @@ namespace {
 
 class SimulatedTransport : public Transport {
  public:
-  SimulatedTransport(SimulatedNetwork& network, SimulatedProcess& process, Role role)
-      : network_(network), process_(process), role_(role) {}
+  SimulatedTransport(SimulatedNetwork& network, SimulatedProcess& process, const PeerIdentity& identity)
+      : network_(network), process_(process), role_(identity.role), key_digest_(identity.key_digest) {}
 
   Task<Result<std::unique_ptr<Connection>>> connect(Address address, TrafficClass traffic_class) override {
     const NetworkNode local{process_.get_host()};
@@ -211,8 +211,10 @@ class SimulatedTransport : public Transport {
 
     const auto requests = network_.create_pipe(local, peer);
     const auto responses = network_.create_pipe(peer, local);
-    listener.add_to_backlog(std::make_unique<SimulatedConnection>(network_, listener.get_process(), role_,
-                                                                  traffic_class, responses, requests));
+    auto accepted = std::make_unique<SimulatedConnection>(network_, listener.get_process(), role_, traffic_class,
+                                                          responses, requests);
+    accepted->set_peer_key_digest(key_digest_);
+    listener.add_to_backlog(std::move(accepted));
     std::unique_ptr<Connection> connection =
         std::make_unique<SimulatedConnection>(network_, process_, Role::kServer, traffic_class, requests, responses);
     for (int lost_count = 0; responses->arrived_count == 0 && !responses->is_reset;) {
@@ -247,13 +249,15 @@ class SimulatedTransport : public Transport {
   SimulatedNetwork& network_;
   SimulatedProcess& process_;
   Role role_;
+  KeyDigest key_digest_;
   HandshakeProcessor handshakes_{process_};
 };
 
 }  // namespace
 
-std::unique_ptr<Transport> create_simulated_transport(SimulatedNetwork& network, SimulatedProcess& process, Role role) {
-  return std::make_unique<SimulatedTransport>(network, process, role);
+std::unique_ptr<Transport> create_simulated_transport(SimulatedNetwork& network, SimulatedProcess& process,
+                                                      const PeerIdentity& identity) {
+  return std::make_unique<SimulatedTransport>(network, process, identity);
 }
 
 }  // namespace dcfs

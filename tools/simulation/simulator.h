@@ -41,7 +41,7 @@ class SimulatedProcess : public Executor {
 
   const std::string& get_host() const { return host_; }
   // The transport listens on addresses of the form "<host>:<port>".
-  std::unique_ptr<Transport> create_transport(Role role);
+  std::unique_ptr<Transport> create_transport(Role role, const KeyDigest& key_digest = {});
   // Calls `function` at once, with this process as the current executor.
   void run_function(const std::function<void()>& function) override;
   // Returns `count` further executors of this process, each with a core of its own. They follow the pauses, the clocks,

@@ -33,6 +33,7 @@ class ManagerRewriter {
   Result<RewrittenManager> rewrite_state() {
     add_servers();
     add_drives();
+    add_credentials();
     DCFS_RETURN_IF_ERROR(add_groups());
     DCFS_ASSIGN_OR_RETURN(const FeatureLevel level, add_settings());
     const uint64_t epoch = get_delta().groups().rbegin()->epoch();
@@ -71,6 +72,16 @@ class ManagerRewriter {
       *get_delta().add_settings() = record;
     }
     return FeatureLevel{static_cast<uint32_t>(settings.feature_level)};
+  }
+
+  // The source may predate a revocation. The other commands of a recovery need client.pem, so that keeps its state.
+  void add_credentials() {
+    for (const auto& [id, stored] : sources_.map.get_credentials().get_records()) {
+      proto::CredentialRecord& record = *get_delta().add_credentials() = stored;
+      record.set_epoch(first_epoch_);
+      if (id != 0 && record.state() == proto::CredentialRecord::ACTIVE)
+        record.set_state(proto::CredentialRecord::SUSPENDED);
+    }
   }
 
   // With no incarnation on record, each server's first heartbeat counts as a restart.

@@ -460,6 +460,11 @@ class Recovery {
     DCFS_CO_ASSIGN_OR_RETURN(RewrittenManager rewritten, rewrite_manager_state(sources, first_term_));
     options_.report(fmt::format("The drives of {} servers show {} slots that have moved and {} groups that are new.",
                                 drives_.size(), rewritten.moved_slot_count, rewritten.found_group_count));
+    for (const proto::CredentialRecord& credential : rewritten.change.map().credentials()) {
+      if (credential.state() != proto::CredentialRecord::SUSPENDED) continue;
+      options_.report(fmt::format(
+          "Credential {0} is suspended. Unless it was revoked, run `dcfs credential extend {0}`.", credential.name()));
+    }
     group.generation.set_first_term(first_term_);
     set_lineage(lineage_, group.generation);
     group.generation.set_id_floor(choose_initial_id_floor(group.source));

@@ -200,10 +200,16 @@ Task<> ShardSession::open_session() {
       observe_term(response->term());
       update_restart_record();
       last_answer_time_ = get_time();
+      refusal_ = {};
       extend_validity(send_time);
       co_return;
     }
     last_error_ = response.get_status();
+    // The credential may become active again, so the attempts continue.
+    if (response.get_code() == ErrorCode::kPermissionDenied) {
+      if (std::exchange(refusal_, last_error_).is_ok()) DCFS_LOG_ERROR("{}", refusal_.get_message());
+      validity_changed_.notify_all();
+    }
     if (response.get_code() == ErrorCode::kInvalidArgument) {
       refusal_ = make_error(ErrorCode::kIoError, "shard {} refuses a session: {}", shard_, last_error_.get_message());
       DCFS_LOG_ERROR("{}", refusal_.get_message());
@@ -240,6 +246,7 @@ Task<> ShardSession::renew_session() {
     if (send_time - last_use_time >= idle_timeout) break;
 
     const auto response = co_await call<proto::RenewSession>(request, kRenewalTimeout);
+    if (response.get_code() == ErrorCode::kPermissionDenied) mark_fenced();
     if (id_ == 0) break;
     if (!response.is_ok()) {
       last_error_ = response.get_status();

@@ -27,6 +27,7 @@ Task<Result<StripeId>> StripeIdAllocator::allocate_id(InodeId inode) {
     if (grant.count() == 0) co_return make_error(ErrorCode::kInternal, "the shard granted 0 stripe ids");
     range.first_id = range.next_id = grant.first_id();
     range.end_id = grant.first_id() + grant.count();
+    range.previous_access_token = std::exchange(range.access_token, grant.access_token());
     range.incarnation = incarnation;
     range.expiry_time = get_time() + kRangeLifetime;
   }
@@ -47,6 +48,11 @@ Task<Result<StripeId>> StripeIdAllocator::try_allocate_id(InodeId inode) {
 
 ShardSession::Pin StripeIdAllocator::pin_ranges(InodeId inode) {
   return sessions_.get_session(inode).pin_writes(inode, std::max<StripeId>(ranges_[get_owner_shard(inode)].next_id, 1));
+}
+
+std::string StripeIdAllocator::get_access_token(StripeId stripe) const {
+  const IdRange& range = ranges_.at(get_owner_shard(stripe));
+  return stripe >= range.first_id ? range.access_token : range.previous_access_token;
 }
 
 void StripeIdAllocator::discard_range(StripeId stripe) {

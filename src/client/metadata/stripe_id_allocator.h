@@ -17,6 +17,8 @@ class StripeIdAllocator {
   Task<Result<StripeId>> try_allocate_id(InodeId inode);
   // Keeps the ids that are allocated for `inode` from now on valid for a commit, however slow their stripes are.
   ShardSession::Pin pin_ranges(InodeId inode);
+  // Returns the token that permits writing a stripe whose id was just allocated. Empty without a team credential.
+  std::string get_access_token(StripeId stripe) const;
   // Stops using the range of `stripe`, which may have been closed.
   void discard_range(StripeId stripe);
 
@@ -31,6 +33,8 @@ class StripeIdAllocator {
     StripeId end_id = 0;
     uint64_t incarnation = 0;
     TimePoint expiry_time;
+    std::string access_token;
+    std::string previous_access_token;
     Semaphore mutex{1};
   };
 

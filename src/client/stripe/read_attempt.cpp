@@ -261,6 +261,7 @@ Task<Result<PieceRange>> ReadAttempt::read_piece(Fetch& fetch) {
   request.set_group_id(group_.id());
   request.set_slot(layout_.get_slot(parameters_.stripe, fetch.piece_index));
   request.set_stripe_id(parameters_.stripe);
+  if (!parameters_.access_token.empty()) request.set_access_token(parameters_.access_token);
   const BlockSpan span = get_read_span(layout_, fetch.piece_index, fetch.blocks);
   const BlockSet omitted = make_block_set(span) & ~fetch.blocks;
   request.set_offset(span.offset);

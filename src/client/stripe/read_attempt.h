@@ -22,6 +22,7 @@ class ReadAttempt {
     ReadOptions options;
     Duration no_progress_timeout{};
     bool may_split = false;  // After kCorruption, the caller reads the parts of the range.
+    std::string access_token;
   };
   struct DamagedPiece {
     uint32_t piece_index = 0;

@@ -90,6 +90,8 @@ class StripeWriter {
     // `queue_latency` is the part of the stripe's latency that fewer stripes in flight would shorten. It is unset for a
     // rewrite, because the wait for a faulty drive says nothing about the queues of the others.
     std::function<void(std::optional<Duration> queue_latency)> on_nearly_stored;
+    // Returns the token for an id that the StripeIdSource has just returned.
+    std::function<std::string(StripeId)> get_access_token;
   };
 
   explicit StripeWriter(ClusterClient& cluster, std::shared_ptr<DriveMonitor> monitor = nullptr);

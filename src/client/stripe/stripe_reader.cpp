@@ -28,8 +28,13 @@ Result<ReadAttempt::Parameters> make_parameters(const proto::Stripe& stripe, uin
     return make_error(ErrorCode::kInvalidArgument, "offset {} and length {} exceed the {} bytes of stripe {:#x}",
                       offset, length, layout.get_capacity(), stripe.id());
   }
-  return ReadAttempt::Parameters{stripe.id(), layout,  layout.map_range(offset, length),
-                                 options,     timeout, count_blocks(offset, length) > 1};
+  return ReadAttempt::Parameters{stripe.id(),
+                                 layout,
+                                 layout.map_range(offset, length),
+                                 options,
+                                 timeout,
+                                 count_blocks(offset, length) > 1,
+                                 stripe.access_token()};
 }
 
 Status check_group(const proto::GroupRecord* group, const StripeLayout& layout) {

@@ -63,6 +63,7 @@ Task<Result<StripeWriter::StoredStripe>> StripeWriter::write_stripe(const Buffer
       DCFS_CO_ASSIGN_OR_RETURN(const StripeId id, co_await allocate_id_for_placement(*placement, allocate_id));
       const uint64_t raw_bytes = get_raw_size(placement->layout, placement->layout.get_capacity());
       WriteAttempt attempt(cluster_.get_map(), *monitor_, selector_, request, *std::move(placement), id);
+      if (handlers.get_access_token) attempt.set_access_token(handlers.get_access_token(id));
       const auto on_nearly_stored = [&] {
         if (!handlers.on_nearly_stored || length < request.offered_bytes) return;
         const Duration latency = attempt.get_start_time() - start_time + attempt.get_scaled_median_latency();

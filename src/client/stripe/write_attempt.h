@@ -19,6 +19,7 @@ class WriteAttempt {
   // that were stored are garbage. Calls `on_nearly_stored` once only `parity_count` pieces are pending.
   Task<Result<proto::Stripe>> run(BufferChain data, WriteProgress& progress, std::function<void()> on_nearly_stored);
   const proto::Stripe& get_stripe() const { return stripe_; }
+  void set_access_token(std::string token) { stripe_.set_access_token(std::move(token)); }
   // The latency of the median piece, which a few busy drives do not affect. It is scaled down if the drive needs more
   // than timeouts::kMinSilenceTimeout for a piece, so that it shows the queue and not the service time.
   Duration get_scaled_median_latency() const { return scaled_median_latency_; }

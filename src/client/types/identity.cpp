@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "cluster/ownership.h"
+#include "cluster/team_credentials.h"
 #include "common/file_mode.h"
 
 namespace dcfs {
@@ -35,6 +36,14 @@ Result<Identity> Identity::read_from_process() {
   // Older kernels show it only to root, and Debian sets it.
   identity.protects_symlinks_ = std::ifstream("/proc/sys/fs/protected_symlinks").get() != '0';
   return identity;
+}
+
+void Identity::squash_root() {
+  if (!is_root()) return;
+  user_id_ = kSquashedId;
+  group_ids_ = {kSquashedId};
+  capabilities_ = 0;
+  is_unrestricted_ = false;
 }
 
 bool Identity::is_in_group(uint32_t group_id) const {

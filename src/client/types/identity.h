@@ -19,6 +19,9 @@ class Identity {
   // Root has all capabilities, and other users have none.
   static Result<Identity> read_from_process();
 
+  // Turns root into the unprivileged user kSquashedId.
+  void squash_root();
+
   bool is_root() const { return user_id_ == 0; }
   bool is_in_group(uint32_t group_id) const;
   proto::TrashUser make_trash_user() const;

@@ -318,7 +318,8 @@ Task<Result<std::vector<StripeWriter::StoredStripe>>> WriteScheduler::store_in_w
     slot = {};
   };
   const auto allocate_id = [this, inode] { return stripe_ids_.try_allocate_id(inode); };
-  StripeWriter::Handlers handlers{std::move(on_abandoned), leave_window};
+  StripeWriter::Handlers handlers{std::move(on_abandoned), leave_window,
+                                  [this](StripeId id) { return stripe_ids_.get_access_token(id); }};
   co_return co_await writer_.write(std::move(data), allocate_id, TrafficClass::kClientWrite, std::move(handlers));
 }
 

@@ -11,6 +11,7 @@ namespace {
 
 Identity read_identity(const Request& request, const proto::Attributes& inode) {
   const fuse_ctx& caller = request.get_caller();
+  if (request.is_squashed()) return {caller.uid, {caller.gid}, /*capabilities=*/0};
   // A caller outside the PID namespace has no entry in /proc. Nor does that show the credentials which the kernel
   // substitutes for a thread's, such as those of an overlay's creator, who is root or the root of a user namespace.
   const bool is_substituted = get_file_system_user_id(caller.pid).value_or(caller.uid) != caller.uid;
@@ -45,7 +46,8 @@ Task<Status> Authorizer::check_access(NodeId node, int access) {
 }
 
 Task<Status> Authorizer::check_open(NodeId node, int access) {
-  if (state_.ownerships.find_unambiguous_attributes(node, /*may_overlap_update=*/false)) co_return {};
+  if (!request_.is_squashed() && state_.ownerships.find_unambiguous_attributes(node, /*may_overlap_update=*/false))
+    co_return {};
   co_return co_await check_access(node, access);
 }
 

@@ -44,7 +44,7 @@ class Authorizer {
   FileSystem& file_system_;
   MountState& state_;
   const Request& request_;
-  bool trusts_kernel_ = true;
+  bool trusts_kernel_ = !request_.is_squashed();
   proto::Preconditions preconditions_;
 };
 

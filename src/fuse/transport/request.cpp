@@ -3,6 +3,7 @@
 #include <climits>
 #include <vector>
 
+#include "cluster/team_credentials.h"
 #include "fuse/procfs/thread_inspection.h"
 
 namespace dcfs::fuse {
@@ -17,7 +18,14 @@ Request::~Request() {
   if (!has_reply()) reply_errno(ENOTCONN);
 }
 
+fuse_ctx Request::get_caller() const {
+  fuse_ctx caller = *fuse_req_ctx(request_);
+  if (is_squashed_) caller.uid = caller.gid = kSquashedId;
+  return caller;
+}
+
 std::vector<gid_t> Request::list_caller_groups() const {
+  if (is_squashed_) return {kSquashedId};
   std::vector<gid_t> groups = list_supplementary_groups(get_caller().pid);
   groups.insert(groups.begin(), get_caller().gid);
   return groups;

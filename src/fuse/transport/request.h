@@ -23,11 +23,16 @@ class Request {
  public:
   explicit Request(fuse_req_t request) : request_(request) {}
   Request(Request&& other) noexcept
-      : request_(std::exchange(other.request_, nullptr)), may_be_cancelled_(other.may_be_cancelled_) {}
+      : request_(std::exchange(other.request_, nullptr)),
+        may_be_cancelled_(other.may_be_cancelled_),
+        is_squashed_(other.is_squashed_) {}
   ~Request();
 
   fuse_req_t get_native() const { return request_; }
-  const fuse_ctx& get_caller() const { return *fuse_req_ctx(request_); }
+  fuse_ctx get_caller() const;
+  // If the caller is root, it becomes the unprivileged user kSquashedId.
+  void squash_root() { is_squashed_ = fuse_req_ctx(request_)->uid == 0; }
+  bool is_squashed() const { return is_squashed_; }
   // The effective group is first.
   std::vector<gid_t> list_caller_groups() const;
   bool is_interrupted() const { return fuse_req_interrupted(request_) != 0; }
@@ -49,6 +54,7 @@ class Request {
  private:
   fuse_req_t request_;
   bool may_be_cancelled_ = true;
+  bool is_squashed_ = false;
 };
 
 fuse_entry_param make_entry(const proto::Attributes& attributes);

@@ -21,6 +21,7 @@ enum class Table : char {
   kGroupState = 'g',
   kRaftGroup = 'R',
   kSetting = 'T',
+  kCredential = 'K',
   kEvent = 'e',
 };
 
@@ -54,6 +55,7 @@ void store_change(const proto::StateChange& change, KeyValueTransaction& transac
   store_table(Table::kGroupRecord, change.map().groups());
   store_table(Table::kGroupState, change.groups());
   store_table(Table::kRaftGroup, change.map().raft_groups());
+  store_table(Table::kCredential, change.map().credentials());
   for (const proto::SettingRecord& setting : change.map().settings()) {
     transaction.put(static_cast<char>(Table::kSetting) + setting.key(), setting.SerializeAsString());
   }
@@ -82,6 +84,7 @@ ManagerState::ManagerState(const KeyValueReader& store) {
   load_table(store, Table::kGroupState, change.mutable_groups());
   load_table(store, Table::kRaftGroup, map.mutable_raft_groups());
   load_table(store, Table::kSetting, map.mutable_settings());
+  load_table(store, Table::kCredential, map.mutable_credentials());
   load_table(store, Table::kEvent, change.mutable_events());
   install(change);
 }
@@ -230,6 +233,11 @@ void StateUpdate::put_group(proto::GroupRecord record, proto::GroupState state) 
 void StateUpdate::put_raft_group(proto::RaftGroupRecord record) {
   record.set_epoch(get_epoch());
   *edit_map().add_raft_groups() = std::move(record);
+}
+
+void StateUpdate::put_credential(proto::CredentialRecord record) {
+  record.set_epoch(get_epoch());
+  *edit_map().add_credentials() = std::move(record);
 }
 
 void StateUpdate::put_setting(const std::string& key, const std::string& value) {

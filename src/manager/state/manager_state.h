@@ -112,6 +112,7 @@ class StateUpdate {
   bool has_group(GroupId group) const { return group_ids_.contains(group); }
   void put_group(proto::GroupRecord record, proto::GroupState state);
   void put_raft_group(proto::RaftGroupRecord record);
+  void put_credential(proto::CredentialRecord record);
   void put_setting(const std::string& key, const std::string& value);
   void put_feature_level(FeatureLevel level);
   void add_event(std::string description);

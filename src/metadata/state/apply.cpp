@@ -22,6 +22,7 @@ proto::SessionRecord make_session_record(const Command& command) {
   proto::SessionRecord session;
   session.set_host_name(command.host_name());
   session.set_opening_id(command.opening_id());
+  session.set_credential_id(command.credential_id());
   session.set_client_id(command.client_id());
   session.set_is_placeholder(command.placeholder_session_id() != 0);
   session.set_is_dormant(session.is_placeholder());

@@ -75,7 +75,7 @@ class RaftHost::Implementation {
     }
     add_method<proto::CreateReplica>(Role::kAdministrator, &Implementation::create_replica);
     add_method<proto::DeleteReplica>(Role::kServer, &Implementation::delete_replica);
-    add_method<proto::GetRaftStatus>(Role::kClient, &Implementation::get_raft_status);
+    add_method<proto::GetRaftStatus>(Role::kTeam, &Implementation::get_raft_status);
     add_method<proto::VerifyReplicas>(Role::kAdministrator, &Implementation::verify_replicas);
     add_method<proto::ChangeMembership>(Role::kAdministrator, &Implementation::change_membership);
     add_method<proto::TransferLeadership>(Role::kAdministrator, &Implementation::transfer_leadership);

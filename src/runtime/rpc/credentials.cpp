@@ -34,7 +34,7 @@ bool add_extension(X509* certificate, int extension_id, const char* value) {
   return extension && X509_add_ext(certificate, extension.get(), -1) == 1;
 }
 
-// Without an `authority`, the identity is itself one. The validity period covers every date, so that a wrong clock
+// Without an `authority`, the identity signs itself. The validity period covers every date, so that a wrong clock
 // cannot disconnect a cluster.
 Result<Identity> create_identity(std::string_view name, long serial_number, const Identity* authority) {
   Identity identity{Pointer<EVP_PKEY>(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519")), Pointer<X509>(X509_new())};
@@ -50,20 +50,21 @@ Result<Identity> create_identity(std::string_view name, long serial_number, cons
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) == 1 &&
       X509_set_pubkey(certificate, identity.key.get()) == 1 &&
       add_extension(certificate, NID_basic_constraints,
-                    authority == nullptr ? "critical,CA:TRUE,pathlen:0" : "critical,CA:FALSE") &&
+                    authority == nullptr && name != get_role_name(Role::kTeam) ? "critical,CA:TRUE,pathlen:0"
+                                                                               : "critical,CA:FALSE") &&
       X509_sign(certificate, issuer.key.get(), nullptr) > 0;
   if (is_created) return identity;
   return make_error(ErrorCode::kInternal, "cannot create the {} certificate: {}", name, openssl::take_error_text());
 }
 
-Status write_credential_file(const std::filesystem::path& path, const Identity& identity, const Identity& authority) {
+Status write_credential_file(const std::filesystem::path& path, const Identity& identity, const X509* authority) {
   const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, kFileMode);
   if (descriptor < 0) return make_system_error(errno, "cannot create " + path.string());
   const Pointer<BIO> file(BIO_new_fd(descriptor, BIO_CLOSE));
   const bool is_written =
       PEM_write_bio_PrivateKey(file.get(), identity.key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1 &&
       PEM_write_bio_X509(file.get(), identity.certificate.get()) == 1 &&
-      PEM_write_bio_X509(file.get(), authority.certificate.get()) == 1 && fsync(descriptor) == 0;
+      PEM_write_bio_X509(file.get(), authority) == 1 && fsync(descriptor) == 0;
   if (is_written) return {};
   const Status error = make_system_error(errno, "cannot write " + path.string());
   unlink(path.c_str());
@@ -87,6 +88,24 @@ ClusterId compute_cluster_id(const X509* authority) {
   return fmt::format("{:02x}", fmt::join(std::span(digest).first(kClusterIdBytes), ""));
 }
 
+bool is_team_certificate(const X509* certificate) {
+  const Result<PeerIdentity> identity = openssl::get_certificate_identity(certificate);
+  const EVP_PKEY* key = X509_get0_pubkey(certificate);
+  return identity.is_ok() && identity->role == Role::kTeam && key != nullptr &&
+         EVP_PKEY_get_id(key) == EVP_PKEY_ED25519;
+}
+
+// The authority's key no longer exists, so a team's certificate signs itself. The handshake proves the possession of
+// its key, and the RPC server then requires that the key is registered.
+int verify_certificate(int is_valid, X509_STORE_CTX* context) {
+  if (is_valid == 1 || X509_STORE_CTX_get_error(context) != X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT ||
+      !is_team_certificate(X509_STORE_CTX_get0_cert(context))) {
+    return is_valid;
+  }
+  X509_STORE_CTX_set_error(context, X509_V_OK);
+  return 1;
+}
+
 Result<std::shared_ptr<SSL_CTX>> create_tls_context(const Identity& identity, X509* authority) {
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
@@ -100,7 +119,7 @@ Result<std::shared_ptr<SSL_CTX>> create_tls_context(const Identity& identity, X5
       SSL_CTX_use_PrivateKey(context, identity.key.get()) == 1 && SSL_CTX_check_private_key(context) == 1 &&
       X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority) == 1;
   if (!is_configured) return Status(ErrorCode::kInvalidArgument, openssl::take_error_text());
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, verify_certificate);
   SSL_CTX_set_max_cert_list(context, kMaxPeerCertificateBytes);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
@@ -133,41 +152,50 @@ Result<Credential> Credential::parse(const std::string& pem) {
   const Pointer<BIO> input(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
   Identity identity;
   identity.certificate.reset(PEM_read_bio_X509(input.get(), nullptr, refuse_password, nullptr));
-  const Pointer<X509> authority(PEM_read_bio_X509(input.get(), nullptr, refuse_password, nullptr));
+  Pointer<X509> authority(PEM_read_bio_X509(input.get(), nullptr, refuse_password, nullptr));
   BIO_reset(input.get());
   identity.key.reset(PEM_read_bio_PrivateKey(input.get(), nullptr, refuse_password, nullptr));
   if (!identity.key || !identity.certificate || !authority) {
     return Status(ErrorCode::kInvalidArgument,
                   "expected a private key, its certificate and the authority's certificate in PEM format");
   }
-  if (X509_verify(identity.certificate.get(), X509_get0_pubkey(authority.get())) != 1) {
+  if (!is_team_certificate(identity.certificate.get()) &&
+      X509_verify(identity.certificate.get(), X509_get0_pubkey(authority.get())) != 1) {
     return Status(ErrorCode::kInvalidArgument, "the certificate was not issued by the authority in the file");
   }
   Credential credential;
   DCFS_ASSIGN_OR_RETURN(const PeerIdentity holder, openssl::get_certificate_identity(identity.certificate.get()));
-  credential.role_ = holder.role;
+  credential.identity_ = holder;
   DCFS_ASSIGN_OR_RETURN(credential.tls_context_, create_tls_context(identity, authority.get()));
   credential.cluster_id_ = compute_cluster_id(authority.get());
+  credential.authority_ = std::move(authority);
   credential.ticket_cache_ = std::make_shared<TicketCache>();
   if (holder.role == Role::kServer) credential.ticket_issuer_ = create_ticket_issuer(identity.key.get());
   if (credential.ticket_issuer_) credential.ticket_cache_->set_ticket(credential.ticket_issuer_->issue_ticket(holder));
   return credential;
 }
 
+Result<KeyDigest> Credential::generate_team_credential(const std::filesystem::path& path) const {
+  DCFS_ASSIGN_OR_RETURN(const Identity identity, create_identity(get_role_name(Role::kTeam), 1, nullptr));
+  DCFS_ASSIGN_OR_RETURN(const PeerIdentity holder, openssl::get_certificate_identity(identity.certificate.get()));
+  DCFS_RETURN_IF_ERROR(write_credential_file(path, identity, authority_.get()));
+  return holder.key_digest;
+}
+
 Status generate_credentials(const std::filesystem::path& directory) {
   const auto get_path = [&](Role role) { return directory / fmt::format("{}.pem", get_role_name(role)); };
   DCFS_RETURN_IF_ERROR(ensure_directory(directory));
   std::error_code error;
-  for (const Role role : kAllRoles) {
+  for (const Role role : kCertifiedRoles) {
     if (std::filesystem::exists(get_path(role), error)) {
       return make_error(ErrorCode::kAlreadyExists, "credential {} already exists", get_path(role).string());
     }
   }
   long serial_number = 1;
   DCFS_ASSIGN_OR_RETURN(const Identity authority, create_identity("dcfs cluster authority", serial_number, nullptr));
-  for (const Role role : kAllRoles) {
+  for (const Role role : kCertifiedRoles) {
     DCFS_ASSIGN_OR_RETURN(const Identity identity, create_identity(get_role_name(role), ++serial_number, &authority));
-    DCFS_RETURN_IF_ERROR(write_credential_file(get_path(role), identity, authority));
+    DCFS_RETURN_IF_ERROR(write_credential_file(get_path(role), identity, authority.certificate.get()));
   }
   return sync_directory(directory);
 }

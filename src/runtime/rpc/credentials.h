@@ -8,6 +8,7 @@
 #include "runtime/rpc/role.h"
 
 struct ssl_ctx_st;
+struct x509_st;
 
 namespace dcfs {
 
@@ -19,7 +20,11 @@ class Credential {
  public:
   static Result<Credential> load(const std::filesystem::path& path);
 
-  Role get_role() const { return role_; }
+  // Writes a new, unregistered key for this cluster to the new file `path`.
+  Result<KeyDigest> generate_team_credential(const std::filesystem::path& path) const;
+
+  Role get_role() const { return identity_.role; }
+  CredentialId get_credential_id() const { return identity_.get_credential_id(); }
   const ClusterId& get_cluster_id() const { return cluster_id_; }
   // An OpenSSL context that presents this credential and trusts only its authority. Shared by all copies and threads.
   ssl_ctx_st* get_tls_context() const { return tls_context_.get(); }
@@ -31,7 +36,8 @@ class Credential {
   Credential() = default;
   static Result<Credential> parse(const std::string& pem);
 
-  Role role_ = Role::kClient;
+  PeerIdentity identity_;
+  std::shared_ptr<x509_st> authority_;
   ClusterId cluster_id_;
   std::shared_ptr<ssl_ctx_st> tls_context_;
   std::shared_ptr<TicketCache> ticket_cache_;

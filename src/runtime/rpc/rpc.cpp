@@ -88,6 +88,22 @@ void RpcEndpoint::share_server_state(RpcEndpoint& other, const Mailbox& mailbox)
   state_->interface.inbound.share_limit(other.state_->interface.inbound, mailbox);
 }
 
+void RpcEndpoint::set_peer_authorizer(std::function<Status(const PeerIdentity&)> authorizer) {
+  state_->server.set_peer_authorizer(std::move(authorizer));
+}
+
+std::array<uint8_t, 32> RpcEndpoint::derive_server_secret() const { return state_->transport.derive_server_secret(); }
+
+std::vector<MethodDescriptor> RpcEndpoint::list_methods() const { return state_->server.list_methods(); }
+
+Task<Result<std::string>> RpcEndpoint::run_team_call(CredentialId credential_id, MethodId method_id,
+                                                     std::string message) {
+  DCFS_CO_ASSIGN_OR_RETURN(const RpcServer::Method* method, state_->server.find_method(method_id, Role::kTeam));
+  CallContext context{.caller_role = Role::kTeam, .credential_id = credential_id};
+  const detail::SerializedHandler handler = method->handler;
+  co_return co_await handler(std::move(message), context);
+}
+
 void RpcEndpoint::set_accept_function(Listener::AcceptFunction on_accept) { state_->on_accept = std::move(on_accept); }
 
 void RpcEndpoint::serve_connection(std::unique_ptr<Connection> connection) {
@@ -141,6 +157,8 @@ Status RpcEndpoint::check_may_call(MethodId method_id, Role caller_role) const {
 
 Task<Result<std::string>> RpcEndpoint::forward_call(Address address, MethodId method_id, std::string message,
                                                     Role caller_role, CallOptions options) {
+  if (caller_role == Role::kTeam)
+    co_return Status(ErrorCode::kPermissionDenied, "the destination would not see the team credential");
   if (caller_role != Role::kServer) DCFS_CO_RETURN_IF_ERROR(check_may_call(method_id, caller_role));
   DCFS_CO_ASSIGN_OR_RETURN(
       Frame response,

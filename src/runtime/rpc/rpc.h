@@ -39,8 +39,9 @@ struct CallContext {
   TrafficClass traffic_class = TrafficClass::kControl;
   Buffer request_payload;
   BufferChain response_payload;
-  uint64_t connection_id = 0;   // Unique within the endpoint and its EndpointGroup.
-  uint64_t admission_cost = 0;  // What the call takes of kRequestBytesPerClass.
+  uint64_t connection_id = 0;      // Unique within the endpoint and its EndpointGroup.
+  uint64_t admission_cost = 0;     // What the call takes of kRequestBytesPerClass.
+  CredentialId credential_id = 0;  // Not 0 if `caller_role` is kTeam.
 };
 
 // What becomes of a running handler when its caller stops waiting, or its connection closes. kStop frees the queues
@@ -74,6 +75,14 @@ class RpcEndpoint {
   // Passes accepted connections to `on_accept` instead of serve_connection(), unless it is empty.
   void set_accept_function(Listener::AcceptFunction on_accept);
   void serve_connection(std::unique_ptr<Connection> connection);
+  // Unless it is empty, `authorizer` runs before each incoming call. If it returns kUnavailable for a new connection,
+  // that is closed. Without one, all peers with Role::kTeam get that result.
+  void set_peer_authorizer(std::function<Status(const PeerIdentity&)> authorizer);
+  // See Transport::derive_server_secret.
+  std::array<uint8_t, 32> derive_server_secret() const;
+  std::vector<MethodDescriptor> list_methods() const;
+  // Runs a method of this endpoint for the holder of a team credential, with serialized messages.
+  Task<Result<std::string>> run_team_call(CredentialId credential_id, MethodId method_id, std::string message);
 
   // Returns the handler's result, or kTimeout, kUnreachable, kPermissionDenied, or kUnavailable if the peer has not
   // registered the method. If the call is cancelled or times out, a request that is still queued is not sent, and a

@@ -61,6 +61,7 @@ struct RpcServer::Peer {
     }
   }
 
+  PeerIdentity identity;
   uint64_t connection_id = 0;
   Semaphore waiting_budget{kMaxWaitingRequestBytes};
   std::multimap<uint64_t, WaitingRequest> waiting_requests;  // By call id, which is the order of arrival.
@@ -90,6 +91,7 @@ class RpcServer::IncomingCall {
     if (is_response_expected()) fail({ErrorCode::kUnreachable, "the service stopped during the call"});
   }
 
+  const PeerIdentity& get_peer_identity() const { return peer_->identity; }
   bool is_response_expected() const { return !has_responded_ && peer_->is_connected; }
 
   // Returns a signal that is set when the call is cancelled or has ended.
@@ -120,10 +122,11 @@ class RpcServer::IncomingCall {
 RpcServer::RpcServer(NetworkInterface& interface) : interface_(interface), admission_(std::make_shared<Admission>()) {
   // receive_requests() answers a Ping without admission. The registration lets one be forwarded.
   const auto handle_ping = [](std::string, CallContext&) -> Task<Result<std::string>> { co_return std::string(); };
-  add_method({get_method_descriptor<proto::Ping>(), Role::kClient, handle_ping, scope_});
+  add_method({get_method_descriptor<proto::Ping>(), Role::kTeam, handle_ping, scope_});
 }
 
 void RpcServer::add_connection(std::unique_ptr<Connection> connection) {
+  if (authorize_peer(connection->get_peer_identity()).get_code() == ErrorCode::kUnavailable) return;
   const TrafficClass traffic_class = connection->get_traffic_class();
   scope_.spawn(serve_connection(std::move(connection)), traffic_class);
 }
@@ -153,8 +156,10 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> connection) {
     error = {ErrorCode::kUnreachable, "a response would wait for the retransmission of an earlier frame"};
     failed.notify_all();
   });
+  const PeerIdentity identity = connection->get_peer_identity();
   connection = schedule_connection(std::move(connection), *interface_.link_scheduler);
   const auto peer = std::make_shared<Peer>();
+  peer->identity = identity;
   peer->connection_id = ++admission_->connection_count;
   const auto record_error = [&](Task<Status> task) -> Task<> {
     error = co_await task;
@@ -210,6 +215,7 @@ Task<> RpcServer::admit_requests(const Connection& connection, std::shared_ptr<P
       auto call = std::make_unique<IncomingCall>(std::move(request.mapped().frame), connection, peer,
                                                  std::move(peer_permit), std::move(class_permit));
       call->context.connection_id = peer->connection_id;
+      call->context.credential_id = peer->identity.get_credential_id();
       call->context.admission_cost = cost;
       dispatch_call(std::move(call));
     }
@@ -227,7 +233,20 @@ Result<const RpcServer::Method*> RpcServer::find_method(MethodId id, Role caller
   return &method;
 }
 
+std::vector<MethodDescriptor> RpcServer::list_methods() const {
+  std::vector<MethodDescriptor> descriptors;
+  descriptors.reserve(methods_.size());
+  for (const auto& [id, method] : methods_) descriptors.push_back(method.descriptor);
+  return descriptors;
+}
+
+Status RpcServer::authorize_peer(const PeerIdentity& identity) const {
+  if (peer_authorizer_) return peer_authorizer_(identity);
+  return identity.role == Role::kTeam ? Status(ErrorCode::kUnavailable, "the server has no cluster map yet") : Status();
+}
+
 void RpcServer::dispatch_call(std::unique_ptr<IncomingCall> call) {
+  if (const Status status = authorize_peer(call->get_peer_identity()); !status.is_ok()) return call->fail(status);
   const Result<const Method*> method = find_method(call->method_id, call->context.caller_role);
   if (!method.is_ok()) return call->fail(method.get_status());
   TaskScope& scope = (*method)->scope;

@@ -27,6 +27,10 @@ class RpcServer {
   void add_connection(std::unique_ptr<Connection> connection);
   void add_method(Method method);
   void remove_methods(const TaskScope& scope);
+  void set_peer_authorizer(std::function<Status(const PeerIdentity&)> authorizer) {
+    peer_authorizer_ = std::move(authorizer);
+  }
+  std::vector<MethodDescriptor> list_methods() const;
   // Fails unless the method is registered and `caller_role` may call it.
   Result<const Method*> find_method(MethodId id, Role caller_role) const;
 
@@ -38,12 +42,14 @@ class RpcServer {
   Task<> serve_connection(std::unique_ptr<Connection> connection);
   static Task<Status> receive_requests(Connection& connection, Peer& peer);
   Task<> admit_requests(const Connection& connection, std::shared_ptr<Peer> peer);
+  Status authorize_peer(const PeerIdentity& identity) const;
   void dispatch_call(std::unique_ptr<IncomingCall> call);
   Task<> run_until_cancelled(const Method& method, std::unique_ptr<IncomingCall> call, Future<bool> stop_signal);
   Task<> run_handler(const Method& method, std::unique_ptr<IncomingCall> call);
 
   NetworkInterface& interface_;
   std::map<MethodId, Method> methods_;
+  std::function<Status(const PeerIdentity&)> peer_authorizer_;
   std::shared_ptr<Admission> admission_;
   TaskScope scope_;
 };

@@ -37,6 +37,10 @@ PeerIdentity TicketIssuer::get_holder(const SessionTicket& ticket) {
   return {static_cast<Role>(ticket.name.role), ticket.name.key_digest};
 }
 
+std::array<uint8_t, 32> TicketIssuer::derive_server_secret() const {
+  return openssl::expand_secret(secret_, "dcfs server secret");
+}
+
 SessionTicket TicketIssuer::derive_ticket(const SessionTicket::Name& name) const {
   return {name, openssl::expand_secret(secret_, {reinterpret_cast<const char*>(&name), sizeof(name)})};
 }

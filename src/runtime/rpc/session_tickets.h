@@ -10,13 +10,6 @@
 
 namespace dcfs {
 
-// What a handshake has established about a peer.
-struct PeerIdentity {
-  Role role = Role::kClient;
-  std::array<uint8_t, 32> key_digest{};  // The SHA-256 digest of the public key in its certificate. Zeros for a
-                                         // listener that has accepted a ticket.
-};
-
 // A pre-shared key of TLS, which replaces both certificates in a handshake with any server of the cluster. Only its
 // holder and the servers know the key. The layout is part of the wire format.
 struct SessionTicket {
@@ -41,6 +34,8 @@ class TicketIssuer {
   std::optional<SessionTicket> find_ticket(std::span<const uint8_t> name) const;
   // For a result of find_ticket(), once the peer has proved that it has the key.
   static PeerIdentity get_holder(const SessionTicket& ticket);
+  // Returns a secret that all servers share, and that is independent of every ticket.
+  std::array<uint8_t, 32> derive_server_secret() const;
 
  private:
   SessionTicket derive_ticket(const SessionTicket::Name& name) const;

@@ -34,6 +34,9 @@ class Connection {
   virtual ~Connection() = default;
 
   Role get_peer_role() const { return peer_role_; }
+  // A Listener sets the digest of the connections that it accepts.
+  void set_peer_key_digest(const KeyDigest& key_digest) { peer_key_digest_ = key_digest; }
+  PeerIdentity get_peer_identity() const { return {peer_role_, peer_key_digest_}; }
   TrafficClass get_traffic_class() const { return traffic_class_; }
 
   virtual DeliveryState get_delivery_state() const = 0;
@@ -58,6 +61,7 @@ class Connection {
  private:
   std::function<void()> arrival_handler_;
   Role peer_role_;
+  KeyDigest peer_key_digest_{};
   TrafficClass traffic_class_;
 };
 
@@ -84,6 +88,8 @@ class Transport {
   virtual Task<bool> probe_accept(Address address) { return probe_listener(std::move(address)); }
   // The handshakes of pending and later calls of connect() to `address` precede those of all other connections.
   virtual void prioritize_peer(const Address& /*address*/) {}
+  // Returns a secret that only the servers of the cluster know. Only a server may call it. Zeros in a simulation.
+  virtual std::array<uint8_t, 32> derive_server_secret() const { return {}; }
   // Calls `on_accept` with each connection that has been authenticated.
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address, Listener::AcceptFunction on_accept) = 0;
 };

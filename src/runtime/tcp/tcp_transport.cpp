@@ -125,7 +125,7 @@ class TcpListener : public Listener {
       Result<std::unique_ptr<Connection>> connection = co_await authenticate_peer(std::move(socket), stream);
       outcome.set(connection.get_status());
       if (!connection.is_ok()) co_return;
-      authenticated_hosts_.insert(host);
+      if ((*connection)->get_peer_role() != Role::kTeam) authenticated_hosts_.insert(host);
       on_accept_(std::move(*connection));
     });
     std::optional<Status> status;
@@ -160,7 +160,9 @@ class TcpListener : public Listener {
     own_hello.transfers_ticket = ticket.has_value();
     DCFS_CO_RETURN_IF_ERROR(co_await send_hello(*stream, own_hello, ticket));
     DCFS_CO_RETURN_IF_ERROR(peer_hello);
-    co_return create_connection(std::move(stream), peer.role, own_hello, *peer_hello);
+    std::unique_ptr<Connection> connection = create_connection(std::move(stream), peer.role, own_hello, *peer_hello);
+    connection->set_peer_key_digest(peer.key_digest);
+    co_return std::move(connection);
   }
 
   Address address_;
@@ -195,6 +197,11 @@ class TcpTransport : public Transport {
   }
 
   void prioritize_peer(const Address& address) override { handshakes_.prioritize_peer(address); }
+
+  std::array<uint8_t, 32> derive_server_secret() const override {
+    DCFS_CHECK(options_.credential.get_ticket_issuer() != nullptr);
+    return options_.credential.get_ticket_issuer()->derive_server_secret();
+  }
 
   Task<bool> probe_listener(Address address) override {
     co_return (co_await connect_socket(std::move(address))).is_ok();

@@ -204,12 +204,12 @@ PieceService::PieceService(DriveThreads& threads, size_t thread_index, DriveBudg
       threads_(threads),
       budget_(budget),
       service_(cluster_.get_endpoint()) {
-  service_.add_method<proto::ReadPiece>(Role::kClient, std::bind_front(&PieceService::read_piece, this),
+  service_.add_method<proto::ReadPiece>(Role::kTeam, std::bind_front(&PieceService::read_piece, this),
                                         OnCancellation::kStop);
-  service_.add_method<proto::WritePiece>(Role::kClient, std::bind_front(&PieceService::write_piece, this),
+  service_.add_method<proto::WritePiece>(Role::kTeam, std::bind_front(&PieceService::write_piece, this),
                                          OnCancellation::kStop);
-  service_.add_method<proto::ProbeDrives>(Role::kClient, std::bind_front(&PieceService::probe_drives, this));
-  service_.add_method<proto::VerifyPieces>(Role::kClient, std::bind_front(&PieceService::verify_pieces, this));
+  service_.add_method<proto::ProbeDrives>(Role::kTeam, std::bind_front(&PieceService::probe_drives, this));
+  service_.add_method<proto::VerifyPieces>(Role::kTeam, std::bind_front(&PieceService::verify_pieces, this));
   service_.add_method<proto::VerifyJournal>(Role::kAdministrator, [this](auto request, CallContext&) {
     const DriveId id = request.drive_id();
     return find_owner(id).call([id](DriveThread& thread) { return verify_journal_on_drive(thread, id); });
@@ -221,6 +221,8 @@ PieceService::PieceService(DriveThreads& threads, size_t thread_index, DriveBudg
 
 Task<Result<proto::ReadPiece::Response>> PieceService::read_piece(proto::ReadPiece::Request request,
                                                                   CallContext& context) {
+  DCFS_CO_RETURN_IF_ERROR(
+      tokens_.check_token(context.credential_id, request.stripe_id(), request.access_token(), /*is_write=*/false));
   const DriveBudget::Permit permit(budget_, request.drive_id(), context);
   DCFS_CO_RETURN_IF_ERROR(permit.check_admission());
   const IoOrigin origin = get_origin(context, get_drive_class(context, TrafficClass::kClientRead), request.length());
@@ -236,6 +238,8 @@ Task<Result<proto::ReadPiece::Response>> PieceService::read_piece(proto::ReadPie
 
 Task<Result<proto::WritePiece::Response>> PieceService::write_piece(proto::WritePiece::Request request,
                                                                     CallContext& context) {
+  DCFS_CO_RETURN_IF_ERROR(tokens_.check_token(context.credential_id, request.stripe().id(),
+                                              request.stripe().access_token(), /*is_write=*/true));
   const DriveBudget::Permit permit(budget_, request.drive_id(), context);
   DCFS_CO_RETURN_IF_ERROR(permit.check_admission());
   DCFS_CO_ASSIGN_OR_RETURN(PieceWrite write, parse_piece_write(std::move(request), std::move(context.request_payload)));
@@ -273,6 +277,10 @@ Task<Result<proto::StoreRebuiltPiece::Response>> PieceService::store_rebuilt_pie
 
 Task<Result<proto::VerifyPieces::Response>> PieceService::verify_pieces(proto::VerifyPieces::Request request,
                                                                         CallContext& context) {
+  for (const proto::VerifyPieces::Piece& piece : request.pieces()) {
+    DCFS_CO_RETURN_IF_ERROR(tokens_.check_token(context.credential_id, piece.stripe().id(),
+                                                piece.stripe().access_token(), /*is_write=*/false));
+  }
   const DriveBudget::Permit permit(budget_, request.drive_id(), context);
   DCFS_CO_RETURN_IF_ERROR(permit.check_admission());
   const TrafficClass traffic_class = get_drive_class(context, TrafficClass::kMaintenance);

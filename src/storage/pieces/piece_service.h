@@ -1,5 +1,7 @@
 #pragma once
 
+#include "cluster/stripe_tokens.h"
+#include "cluster/team_credentials.h"
 #include "storage/drive_thread.h"
 #include "storage/drives/drive_budget.h"
 
@@ -25,6 +27,8 @@ class PieceService {
   ClusterClient& cluster_;
   DriveThreads& threads_;
   DriveBudget& budget_;
+  const StripeTokens tokens_{cluster_.get_endpoint()};
+  const PeerAuthorizer peer_authorizer_{cluster_};
   RpcService service_;
 };
 

@@ -29,6 +29,9 @@ def use_volumes(cluster, mount):
     cluster.run_client_command("volume create", "team", "--byte-limit", "1GiB")
     run_command("cp", "-a", "--attributes-only", *paths, mount / "team")
     assert json.loads(cluster.run_client_command("usage", "--json", "/team").stdout)["inodes"] == inode_count
+    key_directory = cluster.directory / "team-key"
+    cluster.run_client_command("credential create", "team", "--volume", "team:ro", "--dir", key_directory)
+    run_dcfs("usage", "--config", key_directory / "client.toml", "/team")
     assert json.loads(cluster.run_client_command("fsck", "--json").stdout)["corrected_usage_records"] == 0
 
 

@@ -26,6 +26,8 @@ CLIENT_METHODS = """
     GetExtents GetGroups GetRaftStatus GetShardStatistics Link ListEvents Lookup OpenSession Ping ProbeDrives
     ReadDirectory ReadPiece ReleaseLeases Remove Rename RenewSession ReportClientStatistics SetAttributes
     SetExtendedAttribute SetLock VerifyPieces WaitForRecalls WatchManagerMap WatchMap WritePiece
+    GetBusiestClients GetShardUsage ListClients ListTrash ListVolumes ProbeRelay PurgeTrashEntry RelayLeaderCall
+    SummarizeTrees
 """
 
 

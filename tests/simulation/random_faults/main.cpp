@@ -92,6 +92,7 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", options.job_count, "Seeds to run in parallel")->check(CLI::PositiveNumber);
   app.add_option("--fault-seconds", options.run.fault_seconds, "Simulated time in which faults begin")
       ->check(CLI::PositiveNumber);
+  app.add_flag("--teams", options.run.has_teams, "With --volumes: use a team credential and the trash");
   app.add_flag("--relays", options.run.uses_relays, "Make all clients call the leaders through relays");
   app.add_flag("--finalize-upgrade", options.run.finalizes_upgrade,
                "Start at the base feature level, and finalize the upgrade during the faults");

@@ -256,11 +256,13 @@ RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   Recorder recorder(simulator);
   std::optional<VolumeWorkload> volumes;
   if (run_options.has_volumes) {
-    recorder.get_history().root_directory = volumes.emplace(cluster, random.draw_seed()).get_workload_root();
+    recorder.get_history().root_directory =
+        volumes.emplace(cluster, random.draw_seed(), run_options.has_teams).get_workload_root();
   }
   const uint64_t stripe_size =
       std::stoul(options.settings.at("layout.piece_size")) * std::stoul(options.settings.at("layout.data_pieces"));
-  Workload workload(cluster, recorder, random.draw_seed(), stripe_size);
+  Workload workload(cluster, recorder, random.draw_seed(), stripe_size,
+                    volumes ? volumes->get_client_identity() : PeerIdentity());
   FaultInjector injector(cluster, options, workload, recorder.get_history(), random.draw_seed(),
                          run_options.required_faults);
   if (run_options.finalizes_upgrade) {

@@ -12,6 +12,7 @@ struct RunOptions {
   bool finalizes_upgrade = false;        // The cluster starts at the base level, and is finalized during the faults.
   bool has_placement_racks = false;      // With a rack limit, and mostly three parity pieces.
   bool has_volumes = false;              // See VolumeWorkload.
+  bool has_teams = false;                // Likewise.
   bool uses_triple_parity_clay = false;  // Requires has_placement_racks.
   bool uses_relays = false;              // All clients call the leaders through relays.
   uint32_t fault_seconds = 45;

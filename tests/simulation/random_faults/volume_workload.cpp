@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "admin/credential_calls.h"
 #include "client/volume/usage.h"
 #include "client/volume/volume_calls.h"
 
@@ -17,14 +18,25 @@ constexpr uint64_t kMaxWriteCount = 3min / kWriteInterval;
 
 }  // namespace
 
-VolumeWorkload::VolumeWorkload(SimulatedCluster& cluster, uint64_t seed)
+VolumeWorkload::VolumeWorkload(SimulatedCluster& cluster, uint64_t seed, bool has_teams)
     : cluster_(cluster),
       random_(seed),
+      client_identity_(has_teams ? PeerIdentity{Role::kTeam, {1}} : PeerIdentity()),
       data_(make_test_data((kMaxWriteCount + 1) * kWriteLength, seed)),
       administrator_(cluster.add_rpc_client(Role::kAdministrator)),
-      client_(cluster.add_unconnected_client()) {
+      client_(cluster.add_unconnected_client(client_identity_.role, client_identity_.key_digest)) {
   workload_volume_id_ = *cluster_.run(administrator_, [&] { return add_volume("workload", 1024 * kGiB); });
   small_volume_id_ = *cluster_.run(administrator_, [&] { return add_volume("small", kSmallByteLimit); });
+  if (has_teams) {
+    proto::CreateCredential::Request request;
+    request.mutable_credential()->set_name("team");
+    const Status status = cluster_.run(administrator_, [&] {
+      return create_credential(*administrator_.cluster, request, client_identity_.key_digest,
+                               {"workload:rw", "small:rw"});
+    });
+    DCFS_CHECK(status.is_ok());
+    cluster_.get_simulator().run_for(1s);
+  }
   client_.process->run_function([this] {
     client_.scope->spawn([this]() -> Task<> {
       while (!is_stopping_ && failure_.is_ok()) failure_ = co_await run_cycle();
@@ -68,8 +80,11 @@ Task<Status> VolumeWorkload::run_cycle() {
   const Buffer data = data_.slice(random_.draw_integer(0, kWriteLength), kMaxWriteCount * kWriteLength);
   DCFS_CO_ASSIGN_OR_RETURN(const uint64_t length, co_await fill_file(directory.inode_id(), data));
   TrashClient trash(*client_.cluster, files, identity_);
-  DCFS_CO_ASSIGN_OR_RETURN(std::string id, co_await trash.add_path(kDirectoryPath));
-  DCFS_CO_RETURN_IF_ERROR(co_await trash.restore_entry(small_volume_id_, id, kDirectoryPath));
+  const bool uses_trash = client_identity_.role == Role::kTeam;
+  if (uses_trash) {
+    DCFS_CO_ASSIGN_OR_RETURN(const std::string id, co_await trash.add_path(kDirectoryPath));
+    DCFS_CO_RETURN_IF_ERROR(co_await trash.restore_entry(small_volume_id_, id, kDirectoryPath));
+  }
   DCFS_CO_ASSIGN_OR_RETURN(const Buffer contents, co_await read_file(files, directory.inode_id(), "file"));
   if (contents.get_string_view() != data.get_string_view().substr(0, length)) {
     co_return make_error(ErrorCode::kCorruption, "the file differs from the {} accepted bytes", length);
@@ -80,13 +95,19 @@ Task<Status> VolumeWorkload::run_cycle() {
   truncation.set_inode_id(file.inode_id());
   truncation.set_size(0);
   DCFS_CO_RETURN_IF_ERROR(co_await files.set_attributes(truncation));
+  if (!uses_trash) {
+    DCFS_CO_RETURN_IF_ERROR(co_await files.remove(directory.inode_id(), "file", /*is_directory=*/false));
+    co_return co_await files.remove(small_volume_id_, "directory", /*is_directory=*/true);
+  }
   for (const std::string name : {"first", "second", "third"}) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto child,
                              co_await files.create_inode(directory.inode_id(), name, {.mode = S_IFDIR | 0755}));
     DCFS_CO_RETURN_IF_ERROR(co_await files.link(file.inode_id(), child.inode_id(), "link"));
   }
-  DCFS_CO_ASSIGN_OR_RETURN(id, co_await trash.add_path(kDirectoryPath));
-  DCFS_CO_RETURN_IF_ERROR(co_await trash.start_purge(small_volume_id_, id));
+  DCFS_CO_ASSIGN_OR_RETURN(const std::string id, co_await trash.add_path(kDirectoryPath));
+  // A retry after a lost response can find the purge complete.
+  if (const Status status = co_await trash.start_purge(small_volume_id_, id); status.get_code() != ErrorCode::kNotFound)
+    DCFS_CO_RETURN_IF_ERROR(status);
   co_return (co_await trash.wait_for_purges(small_volume_id_, {id}, TimePoint::max())).get_status();
 }
 

@@ -10,9 +10,11 @@ namespace dcfs::faults {
 // restores, verifies and purges.
 class VolumeWorkload {
  public:
-  VolumeWorkload(SimulatedCluster& cluster, uint64_t seed);
+  // With `has_teams`, all clients use a team credential, and the small volume is emptied through the trash.
+  VolumeWorkload(SimulatedCluster& cluster, uint64_t seed, bool has_teams);
   ~VolumeWorkload() { cluster_.crash_client(client_); }
 
+  const PeerIdentity& get_client_identity() const { return client_identity_; }
   InodeId get_workload_root() const { return workload_volume_id_; }
   // Ends the current cycle, and returns the first violation.
   Status stop_client(Duration timeout);
@@ -27,6 +29,7 @@ class VolumeWorkload {
 
   SimulatedCluster& cluster_;
   Random random_;
+  const PeerIdentity client_identity_;
   const Buffer data_;
   const Identity identity_{0, {0}, Identity::kAllCapabilities};
   SimulatedClient& administrator_;

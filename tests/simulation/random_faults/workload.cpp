@@ -22,9 +22,11 @@ constexpr Duration kBurstPhaseInterval = 1s;
 
 }  // namespace
 
-Workload::Workload(SimulatedCluster& cluster, Recorder& recorder, uint64_t seed, uint64_t stripe_size)
+Workload::Workload(SimulatedCluster& cluster, Recorder& recorder, uint64_t seed, uint64_t stripe_size,
+                   const PeerIdentity& client_identity)
     : cluster_(cluster),
       recorder_(recorder),
+      client_identity_(client_identity),
       random_(seed),
       stripe_size_(stripe_size),
       shared_file_count_(random_.draw_scaled(1, 8)),
@@ -40,7 +42,10 @@ Workload::~Workload() {
   for (RecordingClient& client : clients_) cluster_.crash_client(client.get_client());
 }
 
-RecordingClient& Workload::add_client() { return clients_.emplace_back(recorder_, cluster_.add_unconnected_client()); }
+RecordingClient& Workload::add_client() {
+  return clients_.emplace_back(recorder_,
+                               cluster_.add_unconnected_client(client_identity_.role, client_identity_.key_digest));
+}
 
 void Workload::replace_client(size_t index) {
   cluster_.crash_client(get_client(index).get_client());

@@ -20,7 +20,8 @@ struct Burst {
 class Workload {
  public:
   // Creates the directories and the first files, and starts the clients. `stripe_size` scales the files.
-  Workload(SimulatedCluster& cluster, Recorder& recorder, uint64_t seed, uint64_t stripe_size);
+  Workload(SimulatedCluster& cluster, Recorder& recorder, uint64_t seed, uint64_t stripe_size,
+           const PeerIdentity& client_identity);
   ~Workload();
 
   size_t get_client_count() const { return active_clients_.size(); }
@@ -64,6 +65,7 @@ class Workload {
 
   SimulatedCluster& cluster_;
   Recorder& recorder_;
+  const PeerIdentity client_identity_;
   Random random_;
   const uint64_t stripe_size_;
   const uint64_t shared_file_count_;

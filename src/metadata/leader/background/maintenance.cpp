@@ -4,6 +4,7 @@
 #include <ranges>
 #include <unordered_set>
 
+#include "cluster/team_credentials.h"
 #include "common/timeouts.h"
 #include "metadata/leader/background/deletion_sender.h"
 #include "metadata/leader/orphan_holders.h"
@@ -84,6 +85,13 @@ proto::ShardCommand make_session_closure(Leadership& leadership) {
   proto::ShardCommand command;
   for (const auto& [session_id, session] : leadership.sessions.collect_irregular_sessions()) {
     if (session->has_unfinished_closure) command.set_close_session_id(session_id);
+    // Its client may use its read leases until it has expired.
+    if (session->credential_id != 0 && session->is_expired() &&
+        find_active_credential(leadership.cluster.get_map(), session->credential_id).get_code() ==
+            ErrorCode::kPermissionDenied) {
+      session->is_closing = session->has_unfinished_closure = true;
+      command.set_close_session_id(session_id);
+    }
   }
   return command;
 }

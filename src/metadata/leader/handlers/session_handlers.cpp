@@ -136,6 +136,7 @@ Task<Result<SessionId>> create_session(Leadership& leadership, const proto::Open
   proto::ShardCommand command;
   command.set_open_session_id(session_id);
   command.set_opening_id(request.opening_id());
+  command.set_credential_id(request.credential_id());
   if (leadership.has_feature(features::kClientIdentities)) command.set_client_id(request.client_id());
   command.set_host_name(request.host_name().substr(0, kMaxHostNameLength));
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));

@@ -66,6 +66,7 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
     session = std::make_shared<Session>();
     session->id = session_id;
     session->host_name = record.host_name();
+    session->credential_id = record.credential_id();
     session->opening_id = record.opening_id();
     session->client_id = record.client_id();
     session_index_[session_id] = session;

@@ -59,6 +59,7 @@ struct Session {
 
   SessionId id = 0;
   std::string host_name;
+  CredentialId credential_id = 0;
   FeatureLevel max_feature_level = kMaxFeatureLevel;  // As of its last renewal in this term.
   uint64_t opening_id = 0;
   uint64_t client_id = 0;  // 0 if neither its record nor a renewal has named one.

@@ -16,7 +16,7 @@ Result<proto::EntryRecord> make_trash_rename_entry(const Leadership& leadership,
                                                    proto::EntryRecord source,
                                                    const proto::Attributes& target_directory);
 
-// Applies `edit` to the record of the trash entry `name`, if that exists. No restoration runs meanwhile.
+// Applies `edit` to the record of the trash entry `name`, or returns kNotFound. No restoration runs meanwhile.
 Task<Status> edit_trash_record(Leadership& leadership, std::string name, std::function<void(proto::TrashRecord&)> edit);
 
 // Runs on the root's shard, and purges the entries that have expired or whose purge was requested.

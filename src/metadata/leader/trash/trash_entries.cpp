@@ -58,7 +58,7 @@ Task<Status> edit_trash_record(Leadership& leadership, std::string name,
                                std::function<void(proto::TrashRecord&)> edit) {
   const KeyedMutex::Guard guard = co_await lock_name(leadership, kTrashInode, name);
   proto::EntryRecord entry = read_entry(leadership.get_state(), kTrashInode, name);
-  if (!entry.has_trash()) co_return Status();
+  if (!entry.has_trash()) co_return Status(ErrorCode::kNotFound, "the trash entry was already restored or purged");
   edit(*entry.mutable_trash());
   NamespacePlan plan;
   plan.add_set_entry(kTrashInode, name, entry.inode_id(), entry);

@@ -59,24 +59,24 @@ SimulatedCluster::~SimulatedCluster() {
   for (ServerId id = 0; id < servers_.size(); ++id) crash_server(id);
 }
 
-SimulatedClient& SimulatedCluster::create_client(Role role) {
+SimulatedClient& SimulatedCluster::create_client(Role role, const KeyDigest& key_digest) {
   SimulatedClient& client = *clients_.emplace_back(std::make_unique<SimulatedClient>());
   client.host = fmt::format("client-{}", clients_.size() - 1);
   client.process = &simulator_.create_process(client.host);
   set_limits(client, options_.limits);
   client.process->run_function([&] {
-    client.transport = client.process->create_transport(role);
+    client.transport = client.process->create_transport(role, key_digest);
     client.endpoint = std::make_unique<RpcEndpoint>(*client.transport);
     const std::vector<Address> seeds = role == Role::kAdministrator ? list_addresses() : list_seeds();
     client.cluster = std::make_unique<ClusterClient>(*client.endpoint, seeds, ClusterClient::MapSource::kAnyServer,
-                                                     role == Role::kClient ? options_.initial_group_count : 0);
+                                                     role <= Role::kClient ? options_.initial_group_count : 0);
     client.scope = std::make_unique<TaskScope>();
   });
   return client;
 }
 
-SimulatedClient& SimulatedCluster::add_unconnected_client(Role role) {
-  SimulatedClient& client = create_client(role);
+SimulatedClient& SimulatedCluster::add_unconnected_client(Role role, const KeyDigest& key_digest) {
+  SimulatedClient& client = create_client(role, key_digest);
   client.process->run_function([&] {
     client.file_system = std::make_unique<FileSystem>(*client.cluster, kSimulatedClientOptions);
     client.split_io_tracker = std::make_unique<fuse::SplitIoTracker>(*client.file_system);

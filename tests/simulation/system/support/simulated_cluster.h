@@ -95,7 +95,7 @@ class SimulatedCluster {
   // Returns a client that has the map but no file system, for tests that make their own calls.
   SimulatedClient& add_rpc_client(Role role = Role::kServer);
   // Returns a file system client at once, without running the simulator.
-  SimulatedClient& add_unconnected_client(Role role = Role::kClient);
+  SimulatedClient& add_unconnected_client(Role role = Role::kClient, const KeyDigest& key_digest = {});
   // Has the server role.
   SimulatedClient& get_administrator() { return *clients_.front(); }
   void crash_client(SimulatedClient& client);
@@ -132,7 +132,7 @@ class SimulatedCluster {
   ServerId find_leader(RaftGroupId raft_group);
 
  private:
-  SimulatedClient& create_client(Role role);
+  SimulatedClient& create_client(Role role, const KeyDigest& key_digest = {});
   void create_server();
   uint64_t get_drive_size(ServerId id) const;
   Task<Status> start_services(SimulatedServer& server);

@@ -46,6 +46,7 @@ TEST_F(TrashTest, AnEntryIsRestorableAfterARecoveryAndUntilItExpires) {
   EXPECT_EQ(call_trash(&TrashClient::restore_entry, volume, inside_id, "/team").to_errno(), EEXIST);
   EXPECT_TRUE(call_trash(&TrashClient::restore_entry, volume, inside_id, inside).is_ok());
   EXPECT_TRUE(call_trash(&TrashClient::restore_entry, 0, outside_id, outside).is_ok());
+  EXPECT_EQ(call_trash(&TrashClient::start_purge, volume, inside_id).get_code(), ErrorCode::kNotFound);
   expect_whole_cluster();
 
   add_path(inside + "/file");
@@ -87,7 +88,8 @@ TEST_F(TrashTest, ADirectoryThatLeavesTheTrashDuringItsPurgeLosesNoFurtherFile) 
   ASSERT_TRUE(rename_entry(tree, "moved", volume, "moved").is_ok());
   const UsagePair usage = get_usage(leaf);
   ASSERT_GT(usage.second, 1);
-  EXPECT_TRUE(purge_entry(id).empty());
+  run_for(5s);
+  EXPECT_TRUE(list_entries().empty());
   EXPECT_EQ(get_usage(leaf), usage);
 }
 

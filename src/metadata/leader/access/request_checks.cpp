@@ -1,0 +1,173 @@
+#include <sys/stat.h>
+
+#include "cluster/file_size.h"
+#include "common/file_mode.h"
+#include "metadata/leader/access/team_access.h"
+
+namespace dcfs::metadata {
+namespace {
+
+bool is_root(const proto::TrashUser& user) {
+  return user.user_id() == 0 || std::ranges::count(user.group_ids(), 0) > 0;
+}
+
+}  // namespace
+
+Status TeamAccess::check_privilege(bool is_privileged, std::string_view operation) const {
+  if (!is_privileged || !credential_.squashes_root()) return {};
+  return make_error(ErrorCode::kNotPermitted, "credential {} squashes root, and does not permit {}", credential_.name(),
+                    operation);
+}
+
+Status TeamAccess::check_attribute_change(const proto::SetAttributes::Request& change,
+                                          const proto::Attributes& inode) const {
+  const bool changes_group = change.has_group_id() && change.group_id() != inode.group_id();
+  DCFS_RETURN_IF_ERROR(check_privilege(
+      (change.has_user_id() && change.user_id() != inode.user_id()) || (changes_group && change.group_id() == 0),
+      "this change of ownership"));
+  DCFS_RETURN_IF_ERROR(check_privilege(inode.user_id() == 0 && (change.has_permissions() || changes_group),
+                                       "changing the permissions of root's files"));
+  return check_privilege(S_ISREG(inode.mode()) && get_set_id_bits(S_IFREG | change.permissions()) != 0, "set-id files");
+}
+
+Task<Status> TeamAccess::check_request(proto::OpenSession::Request& request) {
+  request.set_credential_id(credential_.id());
+  remove_hidden_inodes(*request.mutable_open_inode_ids());
+  co_return Status();
+}
+
+Task<Status> TeamAccess::check_request(proto::RenewSession::Request& request) {
+  remove_hidden_inodes(*request.mutable_open_inode_ids());
+  remove_hidden_inodes(*request.mutable_executed_inode_ids());
+  co_return Status();
+}
+
+Task<Status> TeamAccess::check_request(proto::CloseSession::Request& /*request*/) { co_return Status(); }
+
+Task<Status> TeamAccess::check_request(proto::WaitForRecalls::Request& /*request*/) { co_return Status(); }
+
+Task<Status> TeamAccess::check_request(proto::ReleaseLeases::Request& request) {
+  for (proto::Recall& release : *request.mutable_releases()) {
+    if (release.watch_listing() != 0 && !is_visible(release.inode_id())) release.clear_watch_listing();
+  }
+  co_return Status();
+}
+
+Task<Status> TeamAccess::check_request(proto::Lookup::Request& request) {
+  return check_inode(request.directory_id(), Access::kSearch);
+}
+
+Task<Status> TeamAccess::check_request(proto::GetAttributes::Request& request) {
+  return check_inode(request.inode_id(), Access::kAttributes);
+}
+
+Task<Status> TeamAccess::check_request(proto::GetExtents::Request& request) {
+  return check_inode(request.inode_id(), Access::kRead);
+}
+
+Task<Status> TeamAccess::check_request(proto::ReadDirectory::Request& request) {
+  if (request.directory_id() == kRootInode) request.clear_with_attributes();
+  return check_inode(request.directory_id(), Access::kRead);
+}
+
+Task<Status> TeamAccess::check_request(proto::CreateInode::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(co_await check_inode(request.directory_id(), Access::kWrite));
+  const uint32_t mode = request.mode();
+  DCFS_CO_RETURN_IF_ERROR(check_privilege(request.user_id() == 0, "files of root"));
+  DCFS_CO_RETURN_IF_ERROR(check_privilege(S_ISCHR(mode) || S_ISBLK(mode), "device files"));
+  co_return check_privilege(S_ISREG(mode) && get_set_id_bits(mode) != 0, "set-id files");
+}
+
+Task<Status> TeamAccess::check_request(proto::Link::Request& request) {
+  return check_inode(request.directory_id(), Access::kWrite);
+}
+
+Task<Status> TeamAccess::check_request(proto::Remove::Request& request) {
+  return check_inode(request.directory_id(), Access::kWrite);
+}
+
+Task<Status> TeamAccess::check_request(proto::Rename::Request& request) {
+  for (const InodeId directory_id : {request.source_directory_id(), request.target_directory_id()}) {
+    // The handler requires that the trash entry belongs to the volume of the other directory.
+    if (directory_id != kTrashInode) DCFS_CO_RETURN_IF_ERROR(co_await check_inode(directory_id, Access::kWrite));
+  }
+  DCFS_CO_RETURN_IF_ERROR(
+      check_privilege(request.has_whiteout() && request.whiteout().user_id() == 0, "files of root"));
+  co_return check_privilege(request.target_directory_id() == kTrashInode && is_root(request.trash().user()),
+                            "a purge as root");
+}
+
+Task<Status> TeamAccess::check_request(proto::SetAttributes::Request& request) {
+  return check_inode(request.inode_id(), Access::kWrite,
+                     [&](const proto::Attributes& inode) { return check_attribute_change(request, inode); });
+}
+
+// A lease for reading permits no change, because each commit is checked too.
+Task<Status> TeamAccess::check_request(proto::AcquireWriteLease::Request& request) {
+  return check_inode(request.inode_id(),
+                     request.purpose() == proto::AcquireWriteLease::READING ? Access::kRead : Access::kWrite);
+}
+
+Task<Status> TeamAccess::check_request(proto::AnnounceSize::Request& request) {
+  request.mutable_header()->clear_request_id();  // It has no stored outcome.
+  return check_inode(request.inode_id(),
+                     FileSize::from_proto(request.size()) == FileSize() ? Access::kAttributes : Access::kWrite);
+}
+
+Task<Status> TeamAccess::check_request(proto::AllocateStripeIds::Request& /*request*/) {
+  if (!std::ranges::all_of(credential_.grants(), &proto::CredentialRecord::Grant::is_read_only)) co_return Status();
+  co_return make_error(ErrorCode::kReadOnly, "credential {} has only read-only access", credential_.name());
+}
+
+Task<Status> TeamAccess::check_request(proto::Commit::Request& request) {
+  request.clear_attributes();
+  request.clear_attribute_change();  // The client then sends a SetAttributes, which is checked.
+  if (request.extents().empty()) co_return Status();
+  co_return co_await check_inode(request.inode_id(), Access::kWrite);
+}
+
+Task<Status> TeamAccess::check_request(proto::GetExtendedAttributes::Request& request) {
+  return check_inode(request.inode_id(), Access::kAttributes);
+}
+
+Task<Status> TeamAccess::check_request(proto::SetExtendedAttribute::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(co_await check_inode(request.inode_id(), Access::kWrite));
+  const bool is_privileged =
+      request.name().starts_with("trusted.") || (request.name().starts_with("security.") && request.has_value());
+  co_return check_privilege(is_privileged, "security and trusted attributes");
+}
+
+Task<Status> TeamAccess::check_request(proto::SetLock::Request& request) {
+  // The file of a lock may have been purged before its release.
+  if (request.lock().type() == proto::FileLock::UNLOCKED && !request.test_only()) co_return Status();
+  co_return co_await check_inode(request.inode_id(), Access::kAttributes);
+}
+
+Task<Status> TeamAccess::check_request(proto::ListVolumes::Request& /*request*/) { co_return Status(); }
+
+Task<Status> TeamAccess::check_request(proto::GetShardUsage::Request& request) {
+  co_return check_grant(credential_, request.is_by_user() ? request.volume_id() : 0, /*is_write=*/false);
+}
+
+Task<Status> TeamAccess::check_request(proto::SummarizeTrees::Request& request) {
+  proto::SummarizeTrees::Work& work = *request.mutable_work();
+  const bool has_root = std::ranges::count(work.inode_ids(), kRootInode) > 0;
+  erase_elements_if(*work.mutable_inode_ids(), [this](InodeId inode_id) { return !is_visible(inode_id); });
+  erase_elements_if(*work.mutable_listings(),
+                    [this](const auto& listing) { return !is_visible(listing.directory_id()); });
+  if (has_root) {
+    for (const proto::CredentialRecord::Grant& grant : credential_.grants()) work.add_inode_ids(grant.volume_id());
+  }
+  co_return Status();
+}
+
+Task<Status> TeamAccess::check_request(proto::ListTrash::Request& request) {
+  co_return check_grant(credential_, request.volume_id(), /*is_write=*/false);
+}
+
+Task<Status> TeamAccess::check_request(proto::PurgeTrashEntry::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(check_grant(credential_, request.volume_id(), /*is_write=*/true));
+  co_return check_privilege(is_root(request.user()), "a purge as root");
+}
+
+}  // namespace dcfs::metadata

@@ -1,0 +1,250 @@
+#include "admin/credential_calls.h"
+#include "cluster/route.h"
+#include "cluster/trash.h"
+#include "proto/storage.pb.h"
+#include "simulation/system/support/volume_fixture.h"
+
+namespace dcfs {
+namespace {
+
+// The least role of every method that a server registers.
+const std::map<Role, std::string> kMethodsByRole = {
+    {Role::kTeam,
+     " AcquireSpaceCredit AcquireWriteLease AllocateStripeIds AnnounceSize CloseSession Commit CreateInode "
+     "DescribeServer ForwardCall GetAttributes GetCapacity GetClusterStatus GetExtendedAttributes GetExtents GetGroups "
+     "GetRaftStatus GetShardUsage Link ListTrash ListVolumes Lookup Methods OpenSession Ping ProbeDrives "
+     "PurgeTrashEntry ReadDirectory ReadPiece ReleaseLeases Remove Rename RenewSession ReportClientStatistics "
+     "SetAttributes SetExtendedAttribute SetLock SummarizeTrees VerifyPieces WaitForRecalls WatchMap WritePiece true "},
+    {Role::kClient,
+     " GetBusiestClients GetClientStatistics GetShardStatistics ListClients ListEvents ProbeRelay RelayLeaderCall "
+     "WatchManagerMap "},
+    {Role::kAdministrator,
+     " ActivateImport AnnounceGenerations ChangeMembership CheckStripes CloseStateExport ConfirmMoves "
+     "ConfirmStateExport CreateCredential CreateReplica CreateVolume DeleteVolume EndNamespaceRepair EvictClient "
+     "FenceDeletions FinalizeUpgrade ImportState InitializeCluster InspectClient LiftFence ListCredentials "
+     "ListDanglingExtents ListStripes LockRecovery Methods OpenStateExport ProtectBackup PurgeUnlinkedInode "
+     "ReadStateExport RecordBackup RecordCheck RecordEviction RecordRecovery RecountShard ReleaseBackupPins "
+     "RepairNamespace SetServiceMode SetSetting StoreFloors SurveyDrives SurveyPeers SurveyServer TransferLeadership "
+     "UpdateCredential UpdateVolume VerifyJournal VerifyReplicas "},
+    {Role::kServer,
+     " AppendRaftEntries ConfirmDeletions CopyExtents CountStripes DeleteReplica DeleteStripes Exchange "
+     "ExchangeReplicaLocations FinishTransaction GetTransactionState Heartbeat InspectInode InstallRaftSnapshot "
+     "InventorySlots ListBlockedGroups ListGenerations Method PollWitness PrepareRebuild PrepareTransaction "
+     "PurgeDirectory RecordEvents RenewSessions ReportGroupTasks ReportLostWriters ReportSlots RequestRaftVote "
+     "ResolveStripes RunForwardedCall SetQuotaShares StartGroupTasks StoreRebuiltPiece WaitForRecalledSessions "},
+};
+
+std::optional<Role> find_least_role(const std::string& full_name) {
+  for (const auto& [role, names] : kMethodsByRole) {
+    if (names.find(' ' + full_name.substr(full_name.rfind('.') + 1) + ' ') != names.npos) return role;
+  }
+  return std::nullopt;
+}
+
+class CredentialTest : public testing::Test, public VolumeFixture {
+ protected:
+  SimulatedClient& add_team(const std::string& name, const std::vector<std::string>& volumes, Duration lifetime = 0s) {
+    const KeyDigest key_digest{++key_count};
+    proto::CreateCredential::Request request;
+    request.mutable_credential()->set_name(name);
+    request.set_lifetime_ms(lifetime / 1ms);
+    EXPECT_EQ(administer(create_credential, request, key_digest, volumes).get_message(), "");
+    run_for(100ms);
+    SimulatedClient& client = cluster.add_unconnected_client(Role::kTeam, key_digest);
+    EXPECT_TRUE(cluster.run(client, [&] { return client.file_system->connect(1min); }).is_ok());
+    return client;
+  }
+
+  Status update_team(const std::string& name, bool revokes, Duration lifetime = 0s) {
+    proto::UpdateCredential::Request request;
+    request.set_name(name);
+    request.set_revokes(revokes);
+    request.set_lifetime_ms(lifetime / 1ms);
+    const Status status = administer(update_credential, request);
+    run_for(2s);
+    return status;
+  }
+
+  ErrorCode read_own_file(SimulatedClient& client) {
+    return cluster.run(client, [&] { return read_file(*client.file_system, own, "file"); }).get_code();
+  }
+
+  // Calls the shard of `inode` directly and through a relay, which must give the same code.
+  template <typename Method>
+  ErrorCode call_shard(SimulatedClient& client, InodeId inode, Method::Request request) {
+    request.mutable_header()->set_shard_id(get_owner_shard(inode));
+    const ServerId leader = cluster.find_leader(get_raft_group_of_shard(get_owner_shard(inode)));
+    const auto call = [&](const Address& relay) {
+      const Route route{cluster.get_server(leader).record.address(), relay};
+      return cluster.run(client, [&] { return call_on_route<Method>(*client.endpoint, route, request, 5s); })
+          .get_code();
+    };
+    const ErrorCode code = call("");
+    EXPECT_EQ(call(cluster.get_server((leader + 1) % cluster.get_server_count()).record.address()), code);
+    return code;
+  }
+
+  template <typename Method>
+  void expect_code(SimulatedClient& client, InodeId inode, ErrorCode code) {
+    typename Method::Request request;
+    if constexpr (requires { request.inode_id(); }) request.set_inode_id(inode);
+    if constexpr (requires { request.directory_id(); }) request.set_directory_id(inode);
+    if constexpr (requires { request.source_directory_id(); }) request.set_source_directory_id(inode);
+    if constexpr (requires { request.volume_id(); }) request.set_volume_id(inode);
+    if constexpr (requires { request.extents(); }) request.add_extents();
+    if constexpr (requires { request.lock(); }) request.mutable_lock()->set_type(proto::FileLock::SHARED);
+    EXPECT_EQ(call_shard<Method>(client, inode, request), code) << request.GetTypeName();
+  }
+
+  template <typename... Methods>
+  void expect_codes(SimulatedClient& client, InodeId inode, ErrorCode code) {
+    (expect_code<Methods>(client, inode, code), ...);
+  }
+
+  const VolumeId own = add_volume("own");
+  const VolumeId shared = add_volume("shared");
+  const VolumeId foreign = add_volume("foreign");
+  const InodeId own_file = write_file("/own/file", 100'000);
+  uint8_t key_count = 0;
+};
+
+TEST_F(CredentialTest, EveryMethodRequiresItsRoleDirectlyAndForwarded) {
+  SimulatedClient& revoked = add_team("revoked", {"own:rw"});
+  SimulatedClient& expired = add_team("expired", {"own:rw"}, 1s);
+  ASSERT_TRUE(update_team("revoked", /*revokes=*/true).is_ok());
+  std::vector<std::pair<SimulatedClient*, std::optional<Role>>> callers{{&revoked, {}},
+                                                                        {&expired, {}},
+                                                                        {&add_team("writer", {"own:rw"}), Role::kTeam},
+                                                                        {&add_team("reader", {"own:ro"}), Role::kTeam}};
+  for (const Role role : kCertifiedRoles) callers.emplace_back(&cluster.add_rpc_client(role), role);
+  const SimulatedServer& server = cluster.get_server(0);
+  // A permitted call fails only when its handler parses this message.
+  const std::string malformed = "\xff";
+  for (const bool is_control : {true, false}) {
+    for (const MethodDescriptor& method :
+         (is_control ? server.control_endpoint : server.data_endpoint)->list_methods()) {
+      const std::optional<Role> least_role = find_least_role(method.name);
+      EXPECT_TRUE(least_role) << method.name << " has no row in kMethodsByRole";
+      if (!least_role || method.name == "dcfs.proto.Ping") continue;
+      proto::ForwardCall::Request forwarded;
+      forwarded.set_address(is_control ? server.record.address() : server.record.data_address());
+      forwarded.set_method_id(method.id);
+      forwarded.set_message(malformed);
+      forwarded.set_timeout_ms(1000);
+      for (const auto& [client, role] : callers) {
+        RpcEndpoint& endpoint = *client->endpoint;
+        const ErrorCode expected_code = role >= least_role ? ErrorCode::kInvalidArgument : ErrorCode::kPermissionDenied;
+        const auto direct = cluster.run(*client, [&] {
+          return endpoint.forward_call(forwarded.address(), method.id, malformed, Role::kServer, {});
+        });
+        EXPECT_EQ(direct.get_code(), expected_code) << method.name << ": " << direct.get_status().get_message();
+        const auto relayed = cluster.run(*client, [&] {
+          return endpoint.call<proto::ForwardCall>(cluster.get_server(1).record.address(), forwarded);
+        });
+        const bool may_reach = is_control || !role || role == Role::kServer;
+        EXPECT_EQ(relayed.get_code(), may_reach ? expected_code : ErrorCode::kUnavailable) << method.name;
+      }
+    }
+  }
+}
+
+TEST_F(CredentialTest, ShardsConfineATeamToItsGrants) {
+  using namespace proto;
+  SimulatedClient& team = add_team("team", {"own:rw", "shared:ro"});
+  const InodeId outside = write_file("/outside", 10);
+  for (const InodeId inode : {foreign, outside}) {
+    expect_codes<Lookup, GetAttributes, GetExtents, ReadDirectory, AnnounceSize, GetExtendedAttributes, SetLock,
+                 GetShardUsage, ListTrash>(team, inode, ErrorCode::kPermissionDenied);
+  }
+  for (const InodeId inode : {foreign, outside, kRootInode, shared}) {
+    expect_codes<CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease, Commit, SetExtendedAttribute,
+                 PurgeTrashEntry>(team, inode, inode == shared ? ErrorCode::kReadOnly : ErrorCode::kPermissionDenied);
+  }
+  EXPECT_TRUE(cluster.run(team, [&] { return measure_usage(*team.cluster, foreign); })->empty());
+  EXPECT_EQ(cluster.run(team, [&] { return list_volumes(*team.cluster, 5s); })->volumes_size(), 2);
+  EXPECT_EQ(cluster.run(team, [&] { return team.file_system->lookup(kRootInode, "foreign"); }).get_code(),
+            ErrorCode::kNotFound);
+  EXPECT_EQ(cluster.run(team, [&] { return team.file_system->read_directory(kRootInode, ""); })->entries.size(), 2);
+  EXPECT_FALSE(cluster.run(team, [&] { return team.file_system->link(outside, own, "link"); }).is_ok());
+
+  OpenSession::Request opening;
+  opening.set_opening_id(1);
+  CloseSession::Request closure;
+  closure.mutable_header()->set_session_id(
+      administer(call_shard_leader<OpenSession>, kRootShard, opening, 5s)->session_id());
+  EXPECT_EQ(call_shard<CloseSession>(team, kRootInode, closure), ErrorCode::kPermissionDenied);
+}
+
+TEST_F(CredentialTest, StorageServersRequireTheTokenOfTheStripeAndTheCredential) {
+  SimulatedClient& team = add_team("team", {"own:ro"});
+  SimulatedClient& other = add_team("other", {"foreign:rw"});
+  const proto::Stripe granted =
+      cluster.run(team, [&] { return team.file_system->list_extents(own_file); })->front().stripe();
+  const auto is_denied = [&]<typename Method>(SimulatedClient& client, Method,
+                                              const typename Method::Request& request) {
+    return cluster
+               .run(client,
+                    [&] { return client.endpoint->call<Method>(cluster.get_server(0).record.data_address(), request); })
+               .get_code() == ErrorCode::kPermissionDenied;
+  };
+  const auto expect_read_access = [&](SimulatedClient& client, StripeId id, const std::string& token,
+                                      bool is_permitted) {
+    proto::WritePiece::Request write;
+    proto::Stripe& stripe = *write.mutable_stripe() = granted;
+    stripe.set_id(id);
+    stripe.set_access_token(token);
+    proto::ReadPiece::Request read;
+    read.set_stripe_id(id);
+    read.set_access_token(token);
+    proto::VerifyPieces::Request verification;
+    *verification.add_pieces()->mutable_stripe() = stripe;
+    EXPECT_NE(is_denied(client, proto::ReadPiece(), read), is_permitted);
+    EXPECT_NE(is_denied(client, proto::VerifyPieces(), verification), is_permitted);
+    EXPECT_TRUE(is_denied(client, proto::WritePiece(), write));
+  };
+  std::string altered = granted.access_token();
+  ++altered.at(0);
+  expect_read_access(team, granted.id(), granted.access_token(), true);
+  expect_read_access(team, granted.id() + 1, granted.access_token(), false);
+  for (const std::string& token : {std::string(), altered, std::string(16, '\xff') + granted.access_token()}) {
+    expect_read_access(team, granted.id(), token, false);
+  }
+  expect_read_access(other, granted.id(), granted.access_token(), false);
+  ASSERT_TRUE(update_team("team", /*revokes=*/true).is_ok());
+  expect_read_access(team, granted.id(), granted.access_token(), false);
+}
+
+TEST_F(CredentialTest, ARevocationEndsOpenFilesAndAnExpiryIsReversible) {
+  SimulatedClient& team = add_team("team", {"own:rw"}, 10s);
+  EXPECT_EQ(read_own_file(team), ErrorCode::kOk);
+  run_for(12s);
+  EXPECT_EQ(read_own_file(team), ErrorCode::kPermissionDenied);
+  EXPECT_FALSE(update_team("team", /*revokes=*/false).is_ok());
+  ASSERT_TRUE(update_team("team", /*revokes=*/false, 1h).is_ok());
+
+  FileSystem& files = *team.file_system;
+  const FileHandle handle = *cluster.run(team, [&] { return files.open(own_file, kWritable); });
+  const auto write_data = [&] { return files.write(handle, 0, make_test_data(100, 1)); };
+  ASSERT_TRUE(cluster.run(team, write_data).is_ok());
+  ASSERT_TRUE(update_team("team", /*revokes=*/true).is_ok());
+  EXPECT_FALSE(cluster.run(team, write_data).is_ok());
+  EXPECT_FALSE(cluster.run(team, [&] { return files.read(handle, 0, 100); }).is_ok());
+  EXPECT_FALSE(update_team("team", /*revokes=*/false, 1h).is_ok());
+  EXPECT_TRUE(set_size(own_file, 0).is_ok());
+}
+
+TEST_F(CredentialTest, ARestoreRevivesNoRevokedKey) {
+  SimulatedClient& kept = add_team("kept", {"own:ro"});
+  SimulatedClient& revoked = add_team("revoked", {"own:ro"});
+  ASSERT_TRUE(back_up().is_ok());
+  ASSERT_TRUE(update_team("revoked", /*revokes=*/true).is_ok());
+  erase_stores(list_running_servers(), "");
+  ASSERT_EQ(restore().get_message(), "");
+  EXPECT_NE(output.find("dcfs credential extend kept"), std::string::npos);
+  ASSERT_TRUE(update_team("kept", /*revokes=*/false).is_ok());
+  EXPECT_EQ(read_own_file(kept), ErrorCode::kOk);
+  EXPECT_NE(read_own_file(revoked), ErrorCode::kOk);
+}
+
+}  // namespace
+}  // namespace dcfs
