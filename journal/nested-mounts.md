@@ -55,3 +55,5 @@ A wrong guess was that a mount without `CAP_SYS_PTRACE` cannot see other namespa
 A namespace that has no process in the mount's `/proc` is still not found. Linux 6.1 has no call that lists mount namespaces, and FUSE does not tell whether an entry is a mount point.
 
 Tests: `tests/cluster/mount/test_nested_mounts.py`.
+
+Namespaces without a process stay open. By a reviewer's (a model's) reading, `NS_MNT_GET_NEXT` and `listmount` can find them on 6.12, and `setns` on 6.1 those that a visible bind mount or descriptor pins.

@@ -72,6 +72,9 @@ No caller saw `EINTR` in these runs, because the kernel repeats a failed read-ah
 
 ## What the mount cannot prevent
 
+These proofs hold for descriptors that use the page cache. A reviewer (a model) found that on 6.12, `FOPEN_DIRECT_IO` on every descriptor would avoid all three cases, at the cost of cached reads.
+That was not built, and does not help `sendfile` on newer kernels.
+
 | Case | Proof in 6.12.124 |
 | --- | --- |
 | A `sendfile` thread that has never sent a request is descheduled during an append | `filemap_splice_read` takes references to cached pages, and then calls `i_size_read`. It sends no request and takes no lock, and an invalidation ignores references. `fuse_notify_store` raises the size before it copies, so the mount cannot fill in the page first. |
