@@ -73,9 +73,10 @@ TEST_F(AnnouncedPauseTest, ItKeepsAWriteThatFollowsItsAnnouncement) {
 
 TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWritesThroughAFailover) {
   set_pausing(true);
+  ASSERT_TRUE(holder_.write(file_.handle, 4, "more").is_ok());  // It takes the released write lease again.
   pause_holder(15s);
   crash_leader();
-  EXPECT_EQ(other_.get_attributes(file_.attributes.inode_id()).size(), 4);
+  EXPECT_EQ(other_.get_attributes(file_.attributes.inode_id()).size(), 8);
   simulator_.run_for(15s);
 }
 
@@ -111,8 +112,9 @@ TEST_F(AnnouncedPauseTest, ANewLeaderDoesNotWaitForOneThatHasEnded) {
 
 TEST_F(AnnouncedPauseTest, ConsecutiveOnesLeaveTimeToAnswerARecall) {
   set_pausing(true);
+  ASSERT_TRUE(holder_.write(file_.handle, 4, "more").is_ok());  // It takes the released write lease again.
   other_.spawn([inode = file_.attributes.inode_id()](FileSystem& files) -> Task<> {
-    EXPECT_EQ((co_await files.get_attributes(inode))->size(), 4);
+    EXPECT_EQ((co_await files.get_attributes(inode))->size(), 8);
   });
   // The drives are slower than the shard, so the commit does not fit between two renewals.
   for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
