@@ -8,8 +8,8 @@ a third to a half of its cores idle. **That goal is still missed.**
     dcfs bench full-server --cores N --servers 24 --clients 500 --task-stripes 32 --warm-up 3s --duration 2500ms --connect-timeout 3s
 
 The runs are from a 32-core AMD EPYC virtual machine that ran nothing else. Its processors waited for the host for 3 to 33 s in each round of six or seven runs.
-The phases are short and each variant ran once or twice, so differences of a quarter are noise. The branches `rebuild-experiment` (plain text) and
-`rebuild-experiment-2` (encrypted) have the code, a variable for each variant, and the script.
+The phases are short and each variant ran once or twice, so differences of a quarter are noise. Commits 3b3b08c (plain text) and
+e6bd5d0 (encrypted) have the code, a variable for each variant, and the script.
 
 ## Variants
 

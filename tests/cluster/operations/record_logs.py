@@ -61,6 +61,20 @@ def change_extents(root):
         (root / "large").unlink()
 
 
+def change_volumes(cluster, root):
+    for name in ("team", "deleted"):
+        cluster.run_client_command("volume create", name, "--byte-limit", "1GiB")
+    cluster.run_client_command("volume set", "team", "--inode-limit", 1000)
+    cluster.run_client_command("volume delete", "deleted")
+    for name in ("purged", "trashed", "kept"):
+        run_command("cp", "-a", root / "directory-0", root / "team" / name)
+    cluster.run_client_command("trash add", "/team/purged")
+    cluster.run_client_command("trash purge", "team", "--all", "--wait")
+    cluster.run_client_command("trash add", "/team/trashed")
+    cluster.run_client_command("credential create", "team", "--volume", "team:rw", "--dir", cluster.directory / "team")
+    cluster.run_client_command("credential revoke", "team")
+
+
 def append_records(path):
     with open(path, "ab", buffering=0) as file:
         for index in range(20):
@@ -97,6 +111,7 @@ def test_record_logs(prepare_cluster):
     first_mount, second_mount = cluster.mount(), cluster.mount()
     change_namespace(first_mount)
     change_extents(first_mount)
+    change_volumes(cluster, first_mount)
     for _ in range(2):
         cluster.run_client_command("config set", "compaction.quiet_period", "1h")
         append_records(second_mount / "log")
