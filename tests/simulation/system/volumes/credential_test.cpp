@@ -141,6 +141,10 @@ TEST_F(CredentialTest, EveryMethodRequiresItsRoleDirectlyAndForwarded) {
         const auto relayed = cluster.run(*client, [&] {
           return endpoint.call<proto::ForwardCall>(cluster.get_server(1).record.address(), forwarded);
         });
+        if (const Status refusal = check_forwardable(method.id); role && !refusal.is_ok()) {
+          EXPECT_EQ(relayed.get_code(), refusal.get_code()) << method.name;
+          continue;
+        }
         const bool may_reach = is_control || !role || role == Role::kServer;
         EXPECT_EQ(relayed.get_code(), may_reach ? expected_code : ErrorCode::kUnavailable) << method.name;
       }
