@@ -143,3 +143,8 @@ They ran at the lowest priority on a busy machine, and were stopped far short of
 
 In seed 300156, one of six servers was lost for good, clients filled the cluster, and two more servers were impaired. Only one of the three remaining drives accepted
 writes, so unsynced writes were lost and `fsync` failed. [Writes now outlast that state](bugs/unwritable-cluster-fences-writer.md). The seed itself was not replayed.
+
+## A straggler after the client's own outage
+
+In seed 96 an append waited 5.58 s for another client's commit. That client had been cut off from the drives, so most pieces of its stripe took 6.3 s, and the one on a slow drive
+would have been late only after 25 s. Now a later stripe that is at least as large and completes promptly resets that latency.

@@ -74,6 +74,9 @@ struct WriteProgress {
   TimePoint time = TimePoint::min();
   uint64_t count = 0;   // How often `time` has advanced.
   Status last_failure;  // Of an attempt since the last completed stripe.
+  // Of the last attempt that succeeded without a delay.
+  TimePoint prompt_start_time = TimePoint::min();
+  uint32_t prompt_piece_size = 0;
 };
 
 // Encodes stripes and stores them at full width, going around servers that are down or late.

@@ -54,10 +54,19 @@ Task<Result<proto::Stripe>> WriteAttempt::run(BufferChain data, WriteProgress& p
     co_await finished_.wait_until(get_time() + DriveMonitor::get_check_interval(get_time() - start_time_));
     DCFS_CO_RETURN_IF_ERROR(failure_);
     DCFS_CO_RETURN_IF_ERROR(check_group());
+    // A later stripe shows that the peers were slow because of an outage that has ended.
+    if (peer_latency_ > timeouts::kMaxTargetLatency && progress.prompt_start_time > start_time_ + peer_latency_ &&
+        progress.prompt_piece_size >= layout_.piece_size) {
+      peer_latency_ = kMinRewriteDelay;
+    }
     DCFS_CO_RETURN_IF_ERROR(check_pending_pieces());
     record_queue_progress(progress);
   }
   progress.record_progress(get_time());
+  if (get_time() - start_time_ <= kMinRewriteDelay) {
+    progress.prompt_start_time = start_time_;
+    progress.prompt_piece_size = layout_.piece_size;
+  }
   co_return stripe_;
 }
 
