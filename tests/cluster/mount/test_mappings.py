@@ -258,24 +258,31 @@ def test_a_fenced_mount_discards_its_stores_and_reports_it(cluster, mounts):
 def test_a_mount_that_is_killed_during_an_invalidation_exits(cluster, mounts):
     first, second = mounts
     size = 64 * MIB
-    (first / "file").touch()
-    os.truncate(first / "file", size)
     process = cluster.mount_processes[first]
 
     def is_waiting_for_write_back():
         tasks = f"/proc/{process.pid}/task"
         return any("State:\tD" in Path(tasks, name, "status").read_text() for name in os.listdir(tasks))
 
-    descriptor = os.open(first / "file", os.O_RDWR)
-    with mmap.mmap(descriptor, 0) as mapping, concurrent.futures.ThreadPoolExecutor() as pool:
-        os.close(descriptor)
-        mapping[:] = b"s" * size
-        truncation = pool.submit(os.truncate, second / "file", 0)
-        while not is_waiting_for_write_back():
-            assert not truncation.done()
-        process.kill()
-        process.wait(30)
-        truncation.result()
+    def try_kill_during_invalidation(name):
+        """Returns False if the invalidation has ended before it was observed."""
+        (first / name).touch()
+        os.truncate(first / name, size)
+        descriptor = os.open(first / name, os.O_RDWR)
+        with mmap.mmap(descriptor, 0) as mapping, concurrent.futures.ThreadPoolExecutor() as pool:
+            os.close(descriptor)
+            mapping[:] = b"s" * size
+            truncation = pool.submit(os.truncate, second / name, 0)
+            while not is_waiting_for_write_back():
+                if truncation.done():
+                    truncation.result()
+                    return False
+            process.kill()
+            process.wait(30)
+            truncation.result()
+        return True
+
+    assert any(try_kill_during_invalidation(f"file-{index}") for index in range(10))
 
 
 def test_the_block_count_includes_the_stores_of_another_mount(mounts):

@@ -32,6 +32,7 @@ def use_volumes(cluster, mount):
     key_directory = cluster.directory / "team-key"
     cluster.run_client_command("credential create", "team", "--volume", "team:ro", "--dir", key_directory)
     run_dcfs("usage", "--config", key_directory / "client.toml", "/team")
+    cluster.wait_until_healthy()  # The finalization replaces replicas of the manager.
     assert json.loads(cluster.run_client_command("fsck", "--json").stdout)["corrected_usage_records"] == 0
 
 
