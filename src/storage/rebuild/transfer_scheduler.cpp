@@ -1,5 +1,7 @@
 #include "storage/rebuild/transfer_scheduler.h"
 
+#include <cstdlib>
+#define KNOB(n, d) ([] { static const long v = getenv(n) ? atol(getenv(n)) : d; return v; }())
 #include <algorithm>
 
 #include "storage/drives/drive_directory.h"
@@ -22,7 +24,7 @@ constexpr Duration kMaxFetchTime = 500ms;
 }  // namespace
 
 bool TransferScheduler::is_full(const Window& window) const {
-  return window.reserved_bytes >= window.limit.get_size() && window.transfer_count >= min_transfer_count_;
+  return window.reserved_bytes >= window.limit.get_size() && window.transfer_count >= std::max<size_t>(min_transfer_count_, KNOB("X_MINT", 0));
 }
 
 TransferScheduler::Reservation::Reservation(TransferScheduler& scheduler, TrafficClass traffic_class,
@@ -76,7 +78,7 @@ void TransferScheduler::suspend_gentle_transfers(TimePoint deadline) {
 
 Task<> TransferScheduler::dispatch_transfers() {
   while (true) {
-    while (Queue* queue = select_queue()) queue->start_next_transfer();
+    while (Queue* queue = select_queue()) for (int i = 0; i < KNOB("X_BURST", 1) && std::ranges::count(queues_, queue); ++i) queue->start_next_transfer();
     if (get_time() < suspension_deadline_) {
       co_await changed_.wait_until(suspension_deadline_);
     } else {
