@@ -9,7 +9,7 @@ namespace dcfs {
 namespace {
 
 // Each data thread has its own rebuild connections to every peer: see journal/data-threads.md.
-constexpr uint32_t kMaxDefaultDataThreadCount = 12;
+constexpr uint32_t kMaxDefaultDataThreadCount = 32;
 
 // Returns the optional size `key`, which is 0 or at least `minimum`.
 uint64_t get_size_above(ConfigValues& values, std::string_view key, uint64_t minimum,

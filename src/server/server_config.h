@@ -32,7 +32,7 @@ inline constexpr auto kServerConfigKeys = std::to_array<ConfigKey>({
     {.name = "network_bandwidth",
      .description = "Bytes per second in each direction, reread on SIGHUP. Default: unlimited."},
     {.name = "data_threads",
-     .description = "Threads that move pieces. It uses at most one per drive. Default: one per core, up to 12."},
+     .description = "Threads that move pieces. It uses at most one per drive. Default: one per core, up to 32."},
     {.name = "encrypt_piece_traffic",
      .description = "Whether all file data to and from it is encrypted. Default true."},
 });

@@ -18,8 +18,9 @@ namespace dcfs::storage {
 struct DriveThread {
   // Takes the drives of `opener`, which belongs to the same thread.
   DriveThread(ClusterClient& main_cluster, RpcEndpoint& endpoint, const StorageOptions& storage_options,
-              DriveDirectory& directory, SourceLoadTable& source_loads, ThreadBound<DeletionConfirmer>& confirmer,
-              ThreadBound<DriveOpener>& opener, std::function<void()> on_state_change);
+              DriveDirectory& directory, SourceLoadTable& source_loads, FetchBalancer& balancer, size_t thread_index,
+              ThreadBound<DeletionConfirmer>& confirmer, ThreadBound<DriveOpener>& opener,
+              std::function<void()> on_state_change);
 
   StorageOptions options;
   std::unique_ptr<ClusterClient> replica;  // Null on the thread of `main_cluster`.
@@ -36,7 +37,7 @@ struct DriveThread {
   SlotCleaner slot_cleaner{cluster, drives};
   InventoryClient inventories{cluster};
   TransferScheduler scheduler{options.drives.size(), share};
-  const TaskEnvironment task_environment{cluster, drives, writer, loads, inventories, scheduler};
+  const TaskEnvironment task_environment;
   PeerConnector peer_connector;
 };
 
@@ -56,8 +57,12 @@ struct DriveThreads {
     return when_all(std::move(calls));
   }
 
+  // See FetchBalancer::StartFunction.
+  Task<Result<FetchedStripe>> start_fetch(size_t thread_index, bool is_local, FetchRequest request);
+
   DriveDirectory directory;
   SourceLoadTable source_loads;
+  FetchBalancer balancer{directory.get_thread_count(), std::bind_front(&DriveThreads::start_fetch, this)};
   std::deque<ThreadBound<DriveThread>> members;  // By thread index.
 };
 

@@ -19,8 +19,8 @@ struct StorageService::Components {
     const auto on_state_change = [this] { drive_state_change.send(std::mem_fn(&Condition::notify_all)); };
     for (size_t index = 0; index < endpoints.get_thread_count(); ++index) {
       threads.members.emplace_back(endpoints.get_executor(index), cluster, endpoints.get_endpoint(index), options,
-                                   threads.directory, threads.source_loads, deletion_confirmer, openers[index],
-                                   on_state_change);
+                                   threads.directory, threads.source_loads, threads.balancer, index, deletion_confirmer,
+                                   openers[index], on_state_change);
     }
     for (size_t index = 0; index < endpoints.get_thread_count(); ++index) {
       piece_services.emplace_back(endpoints.get_executor(index), threads, index, budget);

@@ -21,6 +21,7 @@
 #include <thread>
 
 #include "common/files.h"
+#include "runtime/async/run_queue_monitor.h"
 
 namespace dcfs {
 namespace {
@@ -148,6 +149,7 @@ void EventLoop::run_thread(const std::string& thread_name) {
   pthread_setname_np(pthread_self(), thread_name.substr(0, kMaxThreadNameLength).c_str());
   block_sigpipe();
   const Activation activation(*this);
+  RunQueueMonitor monitor;  // NOLINT(misc-const-correctness): run_turn() changes it.
   while (!state_->is_stopped) {
     run_turn();
     handle_events(get_next_turn_time());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/async/run_queue_monitor.h"
 #include "runtime/async/synchronization.h"
 
 namespace dcfs {
@@ -16,6 +17,11 @@ constexpr ClassArbiter::ClassSet kUnlimitedClasses((1U << static_cast<size_t>(Ba
                                                    1);
 
 thread_local Executor* current_executor = nullptr;
+
+Duration get_contention_delay(Duration delay, TimePoint now) {
+  RunQueueMonitor* const monitor = RunQueueMonitor::find_current();
+  return monitor == nullptr ? delay : monitor->attribute_delay(delay, now);
+}
 
 }  // namespace
 
@@ -52,7 +58,7 @@ Executor::Activation::~Activation() { current_executor = previous_; }
 void Executor::run_turn() {
   TimePoint now = get_time();
   if (turn_due_time_ < now) {
-    limiter_.record_delay(now - turn_due_time_, now);
+    limiter_.record_delay(get_contention_delay(now - turn_due_time_, now), now);
     wakeup_delay_ += now - turn_due_time_;
   }
   turn_deadline_ = now + kMaxTurnDuration;
@@ -60,6 +66,7 @@ void Executor::run_turn() {
     timers_.begin()->has_expired_ = true;
     timers_.begin()->wake();
   }
+  RunQueueMonitor* const monitor = RunQueueMonitor::find_current();
   ClassArbiter::ClassSet ready_classes = get_runnable_classes(now);
   for (Duration total_cost{}; ready_classes.any() && total_cost < kMaxTurnDuration;
        ready_classes = get_runnable_classes(now)) {
@@ -72,10 +79,11 @@ void Executor::run_turn() {
     const Duration cost = std::clamp(now - start_time, kMinResumptionCost, kMaxResumptionCost);
     arbiter_.charge_class(class_index, to_seconds(cost), ready_classes, /*cost_per_second=*/1);
     limiter_.record_resumption(static_cast<TrafficClass>(class_index), cost, now);
+    if (monitor != nullptr && !kUnlimitedClasses[class_index]) monitor->record_background_work(now);
     total_cost += cost;
   }
   traffic_class_ = TrafficClass::kControl;
-  limiter_.record_delay(now - turn_deadline_, now);
+  limiter_.record_delay(get_contention_delay(now - turn_deadline_, now), now);
   turn_due_time_ = std::max(now, get_next_turn_time());
 }
 

@@ -25,6 +25,7 @@ class DriveDirectory {
 
   // Random for each start of the service.
   uint64_t get_incarnation() const { return incarnation_; }
+  size_t get_thread_count() const { return thread_count_; }
   // Returns the thread that owns `drive`. For any other id it returns 0, a thread that then reports the error.
   size_t find_thread_index(const ClusterMap& map, DriveId drive) const;
 

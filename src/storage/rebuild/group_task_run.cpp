@@ -86,18 +86,10 @@ void GroupTaskRun::add_incomplete_stripe(const StripeJob& job, Status transient_
 
 Task<Status> GroupTaskRun::transfer_stripes() {
   if (!plan_.jobs.empty()) environment_.scheduler.add_queue(*this);
-  transfers_.spawn(preempt_fetches_when_suspended());
   while (ended_job_count_ < plan_.jobs.size() && store_error_.is_ok()) co_await job_ended_.wait();
   environment_.scheduler.remove_queue(*this);
   transfers_.cancel();
   co_return store_error_;
-}
-
-Task<> GroupTaskRun::preempt_fetches_when_suspended() {
-  while (true) {
-    co_await environment_.scheduler.wait_for_suspension();
-    for (const auto& [job, fetch] : running_fetches_) fetch->preempt_reads();
-  }
 }
 
 bool GroupTaskRun::has_waiting_job() const {
@@ -134,27 +126,24 @@ void GroupTaskRun::start_next_transfer() {
                                                                       piece_count * get_piece_charge(job.layout));
   FetchRequest request = make_fetch_request(task_, plan_, job);
   request.traffic_class = traffic_class;
-  auto fetch = std::make_unique<StripeFetch>(environment_.cluster, environment_.loads, std::move(request));
-  running_fetches_[&job] = fetch.get();
+  auto fetch = environment_.balancer.start_fetch(environment_.thread_index, std::move(request));
   transfers_.spawn(transfer_stripe(job, std::move(fetch), std::move(reservation)), traffic_class);
 }
 
-Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<StripeFetch> fetch,
+Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, Task<Result<FetchedStripe>> fetch,
                                      std::unique_ptr<TransferScheduler::Reservation> reservation) {
-  Result<std::vector<PieceRange>> pieces = co_await fetch->wait_for_pieces();
-  if (pieces.is_ok()) reservation->record_fetch_time(fetch->get_median_read_time());
-  running_fetches_.erase(&job);
-  fetch.reset();
-  if (pieces.get_code() == ErrorCode::kInterrupted) {
+  Result<FetchedStripe> fetched = co_await fetch;
+  if (fetched.is_ok()) reservation->record_fetch_time(fetched->median_read_time);
+  if (fetched.get_code() == ErrorCode::kInterrupted) {
     if (!has_waiting_job()) environment_.scheduler.add_queue(*this);
     preempted_jobs_.push_back(&job);
     co_return;
   }
-  if (pieces.is_ok()) {
-    reservation->shrink_to(pieces->size() * get_piece_charge(job.layout));
+  if (fetched.is_ok()) {
+    reservation->shrink_to(fetched->pieces.size() * get_piece_charge(job.layout));
     std::vector<Task<Status>> stores;
     HolderMask destinations = job.destinations;
-    for (PieceRange& piece : *pieces) {
+    for (PieceRange& piece : fetched->pieces) {
       const DriveId drive = plan_.holders[std::countr_zero(destinations)].drive;
       destinations &= destinations - 1;
       stores.push_back(
@@ -165,7 +154,7 @@ Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<Strip
     }
     if (store_error_.is_ok()) count_stored_pieces(job);
   } else {
-    add_incomplete_stripe(job, pieces.get_code() == ErrorCode::kUnavailable ? pieces.get_status() : Status());
+    add_incomplete_stripe(job, fetched.get_code() == ErrorCode::kUnavailable ? fetched.get_status() : Status());
   }
   control_.completed_stripe_count = ++ended_job_count_;
   job_ended_.notify_all();

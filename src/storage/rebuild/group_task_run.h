@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "storage/pieces/piece_writer.h"
+#include "storage/rebuild/fetch_balancer.h"
 #include "storage/rebuild/task_plan.h"
 #include "storage/rebuild/transfer_scheduler.h"
 
@@ -16,6 +17,8 @@ struct TaskEnvironment {
   SourceLoadTracker& loads;
   InventoryClient& inventories;
   TransferScheduler& scheduler;
+  FetchBalancer& balancer;
+  size_t thread_index = 0;
 };
 
 // What a run shares with the list of tasks, which may belong to another thread.
@@ -50,10 +53,9 @@ class GroupTaskRun : private TransferScheduler::Queue {
   void remove_infeasible_jobs();
   void add_incomplete_stripe(const StripeJob& job, Status transient_error);
   Task<Status> transfer_stripes();
-  Task<> preempt_fetches_when_suspended();
   bool has_waiting_job() const;
   const StripeJob& get_next_job() const;
-  Task<> transfer_stripe(const StripeJob& job, std::unique_ptr<StripeFetch> fetch,
+  Task<> transfer_stripe(const StripeJob& job, Task<Result<FetchedStripe>> fetch,
                          std::unique_ptr<TransferScheduler::Reservation> reservation);
   void count_stored_pieces(const StripeJob& job);
   Task<> count_unconfirmed_reconstructions();
@@ -69,7 +71,6 @@ class GroupTaskRun : private TransferScheduler::Queue {
   size_t started_job_count_ = 0;
   size_t ended_job_count_ = 0;
   std::vector<const StripeJob*> preempted_jobs_;  // They start again before the others.
-  std::map<const StripeJob*, StripeFetch*> running_fetches_;
   std::vector<IncompleteStripe> incomplete_stripes_;
   // Reconstructed for slots whose drives are reachable. They count once the shard confirms a reference to the stripe.
   std::map<StripeId, uint64_t> unconfirmed_bytes_;
