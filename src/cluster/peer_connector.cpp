@@ -28,7 +28,9 @@ Task<> PeerConnector::keep_connections() {
     co_await cluster_.wait_for_epoch(map.get_epoch() + 1, TimePoint::max());
   }
   while (true) {
-    for (const ServerId id : list_servers()) co_await connect_to_server(id);
+    for (const ServerId id : list_servers()) {
+      for (const ConnectionType& type : types_) co_await open_connection(cluster_, id, type);
+    }
     co_await sleep_for(kRoundInterval);
   }
 }
@@ -41,19 +43,17 @@ std::vector<ServerId> PeerConnector::list_servers() const {
   return servers;
 }
 
-Task<> PeerConnector::connect_to_server(ServerId id) {
-  for (const ConnectionType& type : types_) {
-    const proto::ServerRecord* server = cluster_.get_map().get_servers().find(id);
-    if (server == nullptr || server->state() != proto::UP) co_return;
-    const auto ping = [address = server->data_address(), type](RpcEndpoint& endpoint) {
-      return endpoint.call<proto::Ping>(address, {}, {timeouts::kStallTimeout, type.traffic_class});
-    };
-    const TimePoint start_time = get_time();
-    // The call opens the connection. If it fails, the first use opens it instead.
-    std::ignore = co_await (type.pool == nullptr ? ping(cluster_.get_endpoint())
-                                                 : type.pool->run<Result<proto::Ping::Response>>(id, ping));
-    co_await sleep_for(std::max(kMinPingInterval, kPingIntervalFactor * (get_time() - start_time)));
-  }
+Task<> open_connection(ClusterClient& cluster, ServerId id, PeerConnector::ConnectionType type) {
+  const proto::ServerRecord* server = cluster.get_map().get_servers().find(id);
+  if (server == nullptr || server->state() != proto::UP) co_return;
+  const auto ping = [address = server->data_address(), type](RpcEndpoint& endpoint) {
+    return endpoint.call<proto::Ping>(address, {}, {timeouts::kStallTimeout, type.traffic_class});
+  };
+  const TimePoint start_time = get_time();
+  // The call opens the connection. If it fails, the first use opens it instead.
+  std::ignore = co_await (type.pool == nullptr ? ping(cluster.get_endpoint())
+                                               : type.pool->run<Result<proto::Ping::Response>>(id, ping));
+  co_await sleep_for(std::max(kMinPingInterval, kPingIntervalFactor * (get_time() - start_time)));
 }
 
 }  // namespace dcfs

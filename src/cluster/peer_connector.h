@@ -25,7 +25,6 @@ class PeerConnector {
  private:
   Task<> keep_connections();
   std::vector<ServerId> list_servers() const;
-  Task<> connect_to_server(ServerId id);
 
   ClusterClient& cluster_;
   const std::vector<ConnectionType> types_;
@@ -33,5 +32,8 @@ class PeerConnector {
   const LimitFunction get_limit_;
   TaskScope scope_;
 };
+
+// Opens one connection to the data address of the server `id` if it is up, and then waits until the next may be opened.
+Task<> open_connection(ClusterClient& cluster, ServerId id, PeerConnector::ConnectionType type);
 
 }  // namespace dcfs

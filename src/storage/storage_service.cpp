@@ -5,6 +5,7 @@
 #include "storage/pieces/inventory_service.h"
 #include "storage/pieces/piece_service.h"
 #include "storage/rebuild/group_task_worker.h"
+#include "storage/rebuild/source_connector.h"
 
 namespace dcfs {
 
@@ -26,6 +27,7 @@ struct StorageService::Components {
       piece_services.emplace_back(endpoints.get_executor(index), threads, index, budget);
     }
     worker.emplace(cluster, threads);
+    source_connector.emplace(cluster, threads);
     inventory_service.emplace(cluster, threads);
     survey_service.emplace(cluster.get_endpoint(), threads);
     heartbeat_sender.emplace(cluster, options, threads, drive_state_change.get_local(), *worker);
@@ -39,6 +41,7 @@ struct StorageService::Components {
   std::deque<ThreadBound<storage::PieceService>> piece_services;
   // These run on the main thread, which has all control connections.
   std::optional<storage::GroupTaskWorker> worker;
+  std::optional<storage::SourceConnector> source_connector;
   std::optional<storage::InventoryService> inventory_service;
   std::optional<storage::DriveSurveyService> survey_service;
   std::optional<storage::HeartbeatSender> heartbeat_sender;

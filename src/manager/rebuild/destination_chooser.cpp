@@ -74,7 +74,7 @@ void DestinationChooser::forecast_task(GroupId group, const TaskGoal& goal) {
 }
 
 Destinations DestinationChooser::choose_destinations(GroupId group, const TaskGoal& goal, const Destinations& preferred,
-                                                     const Destinations& avoided) {
+                                                     const Destinations& avoided, const Destinations& prepared) {
   const proto::GroupRecord& record = *view_.state.get_group(group).record;
   const GroupAssessment& assessment = view_.monitor.get_assessment(group);
   Destinations destinations;
@@ -99,7 +99,7 @@ Destinations DestinationChooser::choose_destinations(GroupId group, const TaskGo
     return is_valid ? std::optional(drive) : std::nullopt;
   };
   const auto choose_new = [&](uint32_t slot, std::span<const DriveId> other_members) {
-    return choose_drive(group, slot, other_members, avoided);
+    return choose_drive(group, slot, other_members, avoided, prepared);
   };
   // If there is space for only some slots, those that will not return come first.
   assign_slots(goal.replaced_slots, keep_preferred);
@@ -128,7 +128,7 @@ void DestinationChooser::choose_random_worker(GroupId group, Destinations& desti
 
 std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, uint32_t slot,
                                                         std::span<const DriveId> other_members,
-                                                        const Destinations& avoided) {
+                                                        const Destinations& avoided, const Destinations& prepared) {
   const GroupAssessment& assessment = view_.monitor.get_assessment(group);
   const auto& members = view_.state.get_group(group).record->drive_ids();
   const auto is_unfit = [&](DriveId drive) {
@@ -164,7 +164,20 @@ std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, uint32_t 
   if (!std::ranges::all_of(sample, takes_reserved_space)) std::erase_if(sample, takes_reserved_space);
   const placement::RebuildLoad& load = view_.state.get_settings().uses_clay_codec ? repair_load_ : load_;
   // Empty groups would otherwise all go to the least loaded drive, and unbalance the table.
-  return load.choose_destination(sample, other_members, assessment.slot_bytes == 0 ? 0 : get_slot_cost(assessment));
+  const int64_t cost = assessment.slot_bytes == 0 ? 0 : get_slot_cost(assessment);
+  const std::optional<DriveId> best_drive = load.choose_destination(sample, other_members, cost);
+
+  // The sizes of the groups and the states of the drives may have changed since the preparation.
+  const auto assignment = std::ranges::find(prepared, slot, &proto::SlotAssignment::slot);
+  if (!best_drive || assignment == prepared.end()) return best_drive;
+  const DriveId drive = assignment->drive_id();
+  const bool is_suitable = std::ranges::count(stable_drives_, drive) > 0 &&
+                           view_.table.can_join(drive, other_members) && !is_unfit(drive) && !is_avoided(drive) &&
+                           !takes_reserved_space(drive);
+  return is_suitable &&
+                 (cost == 0 || load.get_server_write_bytes(drive) < load.get_server_write_bytes(*best_drive) + cost)
+             ? drive
+             : best_drive;
 }
 
 void DestinationChooser::charge_task(GroupId group, const Destinations& destinations) {

@@ -23,9 +23,10 @@ class DestinationChooser {
   // Counts the reads of a group that is about to be planned, so that earlier choices allow for them.
   void forecast_task(GroupId group, const TaskGoal& goal);
   // Returns the destinations for as much of `goal` as the domains and the free space allow, the worker first. It keeps
-  // those of `preferred` that are still valid, and uses `avoided` only as a last resort.
+  // those of `preferred` that are still valid, and uses `avoided` only as a last resort. A drive of `prepared` is
+  // chosen if it is about as good as any other.
   Destinations choose_destinations(GroupId group, const TaskGoal& goal, const Destinations& preferred,
-                                   const Destinations& avoided);
+                                   const Destinations& avoided, const Destinations& prepared);
   // Puts any reachable slot first in `destinations`, so that a task which keeps failing also runs on other servers than
   // those that it writes to. Their links to the members may be down.
   void choose_random_worker(GroupId group, Destinations& destinations) const;
@@ -51,7 +52,7 @@ class DestinationChooser {
   Charge& reset_charge(GroupId group, SlotMask replaced_slots);
   std::vector<DriveId> sample_stable_drives(std::span<const DriveId> other_members) const;
   std::optional<DriveId> choose_drive(GroupId group, uint32_t slot, std::span<const DriveId> other_members,
-                                      const Destinations& avoided);
+                                      const Destinations& avoided, const Destinations& prepared);
 
   ClusterView view_;
   placement::RebuildLoad load_;

@@ -28,6 +28,7 @@ constexpr Duration kMaxSwapInterval = 500ms;
 void RebuildPlanner::observe_group(GroupId group) {
   const ManagerState::Group& entry = view_.state.get_group(group);
   view_.table.set_group(group, list_future_members(*entry.record, list_destinations(*entry.record)));
+  preparer_.observe_group(group);
   const bool is_tracked = tasks_.contains(group) || queue_keys_.contains(group) || delays_.contains(group);
   if (is_tracked || entry.has_task() || !get_goal(group).is_empty()) changed_groups_.insert(group);
 }
@@ -85,7 +86,8 @@ void RebuildPlanner::plan_changes(UsageState usage_state, StateUpdate& update) {
   }
   // Tasks are planned only once the reads of the whole loss are forecast.
   if (!changed_groups_.empty()) return;
-  if (can_plan_next_task()) chooser_.update_candidates();
+  const bool has_planned_task = can_plan_next_task();
+  if (has_planned_task) chooser_.update_candidates();
   while (can_plan_next_task() && !update.is_full()) {
     const GroupId group = std::get<GroupId>(*queue_.begin());
     dequeue_group(group);
@@ -93,11 +95,14 @@ void RebuildPlanner::plan_changes(UsageState usage_state, StateUpdate& update) {
   }
   if (queue_.empty()) move_tasks_off_stragglers(update);
   track_rebuild(update);
+  // The table must show only committed members of the groups that are prepared.
+  if (!has_planned_task) preparer_.prepare_tasks();
 }
 
 TimePoint RebuildPlanner::get_next_deadline() const {
   if (!changed_groups_.empty() || can_plan_next_task()) return get_time();
-  return std::min({get_swap_time(), delay_ends_.empty() ? TimePoint::max() : delay_ends_.begin()->first,
+  return std::min({get_swap_time(), preparer_.get_next_deadline(),
+                   delay_ends_.empty() ? TimePoint::max() : delay_ends_.begin()->first,
                    blocked_groups_.empty() ? TimePoint::max() : blocked_retry_time_,
                    queue_.empty() ? stragglers_.get_next_deadline() : TimePoint::max()});
 }
@@ -259,7 +264,8 @@ Destinations RebuildPlanner::take_unstable_destinations(GroupId id, Destinations
 Destinations RebuildPlanner::choose_destinations(GroupId id, const TaskGoal& goal, const Destinations& preferred,
                                                  const Destinations& avoided) {
   const ManagerState::Group& group = view_.state.get_group(id);
-  Destinations destinations = chooser_.choose_destinations(id, goal, preferred, avoided);
+  Destinations destinations =
+      chooser_.choose_destinations(id, goal, preferred, avoided, preparer_.take_destinations(id));
   const SlotMask replaced_slots = get_replaced_slots(*group.record, destinations);
   if (replaced_slots == 0 || !are_reconciled_members_sufficient(view_.state, group)) return destinations;
   const SlotMask deferred_slots = view_.monitor.get_assessment(id).unreconciled_slots & ~replaced_slots;

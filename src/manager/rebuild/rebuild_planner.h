@@ -7,6 +7,7 @@
 
 #include "manager/membership/straggler_detector.h"
 #include "manager/rebuild/destination_chooser.h"
+#include "manager/rebuild/rebuild_preparer.h"
 #include "manager/state/task_sink.h"
 
 namespace dcfs::manager {
@@ -22,7 +23,8 @@ class RebuildPlanner {
     kComplete,
   };
 
-  RebuildPlanner(const ClusterView& view, TaskSink& sink) : view_(view), sink_(sink), chooser_(view) {}
+  RebuildPlanner(const ClusterView& view, TaskSink& sink)
+      : view_(view), sink_(sink), chooser_(view), preparer_(view, sink) {}
 
   // Call it when the monitor has assessed a changed group.
   void observe_group(GroupId group);
@@ -94,6 +96,7 @@ class RebuildPlanner {
   ClusterView view_;
   TaskSink& sink_;
   DestinationChooser chooser_;
+  RebuildPreparer preparer_;
   StragglerDetector stragglers_;
   std::map<GroupId, proto::GroupTaskResult> results_;
   TimePoint next_swap_time_ = TimePoint::min();

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/timeouts.h"
+#include "proto/rebuild.pb.h"
 
 namespace dcfs::manager {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kCallRetryDelay = 100ms;
 constexpr int kMaxCallAttemptCount = 3;
 constexpr Duration kSuspensionRefreshInterval = 2s;  // A suspension lapses after 5 s.
 constexpr int kRefreshesPerResend = 15;
+// Spreads the handshakes of the leader, and those of the workers: 1,000 take 3 s.
+constexpr Duration kPreparationInterval = 3ms;
 
 }  // namespace
 
@@ -39,6 +42,25 @@ void TaskDispatcher::remove_task(GroupId group) {
   worker.unsent_groups.erase(group);
   count_urgent_task(position->second.task, -1);
   entries_.erase(position);
+}
+
+void TaskDispatcher::prepare_worker(ServerId worker, const std::set<ServerId>& sources) {
+  unsent_sources_[worker].insert(sources.begin(), sources.end());
+  if (!std::exchange(is_sending_preparations_, true)) scope_.spawn(send_preparations());
+}
+
+Task<> TaskDispatcher::send_preparations() {
+  while (!unsent_sources_.empty()) {
+    const auto node = unsent_sources_.extract(unsent_sources_.begin());
+    proto::PrepareRebuild::Request request;
+    request.mutable_source_server_ids()->Assign(node.mapped().begin(), node.mapped().end());
+    scope_.spawn([this, worker = node.key(), request = std::move(request)]() -> Task<> {
+      // Without the hint, the worker's tasks open their connections.
+      std::ignore = co_await router_.call<proto::PrepareRebuild>(worker, request, timeouts::kPeerCallTimeout);
+    });
+    co_await sleep_for(kPreparationInterval);
+  }
+  is_sending_preparations_ = false;
 }
 
 void TaskDispatcher::count_urgent_task(const proto::GroupTask& task, int increment) {

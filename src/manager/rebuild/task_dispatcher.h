@@ -21,6 +21,7 @@ class TaskDispatcher : public TaskSink {
 
   void put_task(ServerId worker, proto::GroupTask task, uint64_t priority) override;
   void remove_task(GroupId group) override;
+  void prepare_worker(ServerId worker, const std::set<ServerId>& sources) override;
 
  private:
   struct Entry {
@@ -41,6 +42,7 @@ class TaskDispatcher : public TaskSink {
   proto::StartGroupTasks::Request take_batch(Worker& worker);
   void report_failure(const proto::StartGroupTasks::Request& request, const Status& status);
   Task<> refresh_workers();
+  Task<> send_preparations();
 
   DataRouter router_;
   FailureHandler failure_handler_;
@@ -48,6 +50,8 @@ class TaskDispatcher : public TaskSink {
   std::map<ServerId, Worker> workers_;
   int64_t urgent_task_count_ = 0;
   Condition task_added_;
+  std::map<ServerId, std::set<ServerId>> unsent_sources_;  // By worker.
+  bool is_sending_preparations_ = false;
   TaskScope scope_;
 };
 
