@@ -4,6 +4,7 @@
 #include "storage/pieces/drive_survey_service.h"
 #include "storage/pieces/inventory_service.h"
 #include "storage/pieces/piece_service.h"
+#include "storage/rebuild/buffer_preallocation.h"
 #include "storage/rebuild/group_task_worker.h"
 #include "storage/rebuild/source_connector.h"
 
@@ -31,6 +32,7 @@ struct StorageService::Components {
     inventory_service.emplace(cluster, threads);
     survey_service.emplace(cluster.get_endpoint(), threads);
     heartbeat_sender.emplace(cluster, options, threads, drive_state_change.get_local(), *worker);
+    scope.spawn(storage::preallocate_rebuild_buffers(cluster, options.drives.size()));
   }
 
   StorageOptions options;
@@ -45,6 +47,7 @@ struct StorageService::Components {
   std::optional<storage::InventoryService> inventory_service;
   std::optional<storage::DriveSurveyService> survey_service;
   std::optional<storage::HeartbeatSender> heartbeat_sender;
+  TaskScope scope;
 };
 
 Task<Result<std::unique_ptr<StorageService>>> StorageService::start(ClusterClient& cluster, EndpointGroup& endpoints,

@@ -18,6 +18,8 @@ constexpr size_t kMaxCountedDriveCount = 8;
 // the rebuild, and a shorter one lets drives idle: see journal/rebuild-speed.md.
 constexpr double kFetchTimeFactor = 8;
 constexpr Duration kMaxFetchTime = 500ms;
+// On fast hardware the threads are the bottleneck, and a window must also cover the pauses of their limiters.
+constexpr Duration kMinUnloadedFetchTime = 2ms;
 
 }  // namespace
 
@@ -39,7 +41,8 @@ TransferScheduler::Reservation::~Reservation() {
 }
 
 void TransferScheduler::Reservation::record_fetch_time(Duration fetch_time) {
-  window_.limit.record_completion(byte_count_, fetch_time, scheduler_.is_full(window_));
+  window_.limit.record_completion(byte_count_, std::max(fetch_time, kMinUnloadedFetchTime),
+                                  scheduler_.is_full(window_));
 }
 
 void TransferScheduler::Reservation::shrink_to(uint64_t byte_count) {

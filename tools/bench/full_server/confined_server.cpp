@@ -48,6 +48,9 @@ void move_kernel_workers(const std::stop_token& stop_token, RunState& run, pid_t
       if (const Status status = set_thread_cores(std::stoi(thread.filename()), cores); !status.is_ok()) {
         return run.report_progress("io_uring's workers share the server's cores: " + status.get_message());
       }
+      // A real drive does not wait for the synthetic peers' time slices. Without CAP_SYS_NICE, this one does.
+      const sched_param priority{.sched_priority = 1};
+      ::sched_setscheduler(std::stoi(thread.filename()), SCHED_FIFO, &priority);
       moved_workers.insert(thread);
     }
   }
