@@ -1,5 +1,7 @@
 #include "storage/rebuild/buffer_preallocation.h"
 
+#include <cstdlib>
+#define KNOB(n, d) ([] { static const long v = getenv(n) ? atol(getenv(n)) : d; return v; }())
 #include <algorithm>
 
 #include "common/buffer_pool.h"
@@ -30,7 +32,7 @@ Task<> preallocate_rebuild_buffers(ClusterClient& cluster, size_t drive_count) {
     const uint64_t size = std::min(kMaxPreallocatedBytes,
                                    (kBaseStripeCount + drive_count) * kPiecesPerStripe * map.get_settings().piece_size);
     const std::shared_ptr<void> retention = retain_buffer_memory(size);
-    co_await run_blocking([size] { populate_buffer_memory(size); });
+    co_await run_blocking([size] { if (KNOB("X_PRE", 1)) populate_buffer_memory(size); });
     while (has_down_server(map)) co_await sleep_for(kCheckInterval);
     co_await sleep_for(kRetentionTime);
   }

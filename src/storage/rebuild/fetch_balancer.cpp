@@ -1,5 +1,7 @@
 #include "storage/rebuild/fetch_balancer.h"
 
+#include <cstdlib>
+#define KNOB(n, d) ([] { static const long v = getenv(n) ? atol(getenv(n)) : d; return v; }())
 #include <algorithm>
 
 namespace dcfs::storage {
@@ -45,7 +47,7 @@ FetchBalancer::FetchBalancer(size_t thread_count, StartFunction start_on_thread)
 
 Task<Result<FetchedStripe>> FetchBalancer::start_fetch(size_t own_index, FetchRequest request) {
   size_t index = own_index;
-  int max_count = fetch_counts_[own_index] - kMinCountDifference;
+  int max_count = fetch_counts_[own_index] - KNOB("X_BAL", kMinCountDifference);
   for (size_t step = 1; step < fetch_counts_.size(); ++step) {
     const size_t other_index = (own_index + step) % fetch_counts_.size();
     if (const int count = fetch_counts_[other_index]; count <= max_count) {

@@ -1,5 +1,7 @@
 #include "storage/rebuild/transfer_scheduler.h"
 
+#include <cstdlib>
+#define KNOB(n, d) ([] { static const long v = getenv(n) ? atol(getenv(n)) : d; return v; }())
 #include <algorithm>
 
 #include "storage/drives/drive_directory.h"
@@ -41,7 +43,7 @@ TransferScheduler::Reservation::~Reservation() {
 }
 
 void TransferScheduler::Reservation::record_fetch_time(Duration fetch_time) {
-  window_.limit.record_completion(byte_count_, std::max(fetch_time, kMinUnloadedFetchTime),
+  window_.limit.record_completion(byte_count_, std::max(fetch_time, KNOB("X_MIN", 1) * kMinUnloadedFetchTime),
                                   scheduler_.is_full(window_));
 }
 
