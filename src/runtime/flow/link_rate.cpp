@@ -1,5 +1,7 @@
 #include "runtime/flow/link_rate.h"
 
+#include <unistd.h>
+#include <cstdio>
 #include <algorithm>
 #include <utility>
 
@@ -78,6 +80,8 @@ void LinkRate::record_sample(const LinkEstimator::Sample& sample, TimePoint now)
   if (sample.delivery.time - sample.queue_delay < drain_end_time_) return;
   const Duration drain_time = estimator_.record_sample(sample);
   bytes_per_second_ = estimator_.get_bytes_per_second();
+  static const bool logs_rate = getenv("DCFS_X_LOG_RATE");
+  if (static std::atomic<int> count; logs_rate && ++count % 4001 == 0) fprintf(stderr, "RATE %d %.2f\n", getpid(), bytes_per_second_ / 1e9);
   if (drain_time == 0s) return;
   busy_until_ = std::max(busy_until_, now);
   add_busy_time(drain_time, now);

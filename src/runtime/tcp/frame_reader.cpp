@@ -53,7 +53,7 @@ Task<Status> FrameReader::read_section(std::span<uint8_t> destination) {
       const size_t end = align_down(offset, RecordCipher::kCipherBlockSize);
       if (end > decrypted_size) cipher_->decrypt_part(destination.first(end).subspan(decrypted_size));
       decrypted_size = end;
-      max_size = std::min(max_size, kMaxEncryptedReadSize);
+      max_size = std::min<size_t>(max_size, DCFS_EXPERIMENT(READ_KIB, kMaxEncryptedReadSize / kKiB) * kKiB);
     }
     const bool reaches_end = offset + max_size == destination.size();
     DCFS_CO_ASSIGN_OR_RETURN(const size_t size,

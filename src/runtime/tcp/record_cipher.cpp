@@ -50,11 +50,23 @@ RecordCipher::~RecordCipher() {
 }
 
 void RecordCipher::encrypt_part(std::span<const uint8_t> input, uint8_t* output) {
+  for (const size_t step = DCFS_EXPERIMENT(PREFETCH, 0); step > 0 && input.size() > 2 * step; output += step) {
+    for (size_t offset = step; offset < 2 * step; offset += 64) __builtin_prefetch(input.data() + offset + 2048, 0, 2);
+    check_gcrypt(gcry_cipher_encrypt(handle_, output, step, input.data(), step));
+    byte_count_ += step;
+    input = input.subspan(step);
+  }
   check_gcrypt(gcry_cipher_encrypt(handle_, output, input.size(), input.data(), input.size()));
   byte_count_ += input.size();
 }
 
 void RecordCipher::encrypt_last_part(std::span<const uint8_t> input, uint8_t* output) {
+  if (input.size() > 4096) {
+    const size_t size = (input.size() - 1) / 256 * 256;
+    encrypt_part(input.first(size), output);
+    input = input.subspan(size);
+    output += size;
+  }
   check_gcrypt(gcry_cipher_final(handle_));
   encrypt_part(input, output);
   check_gcrypt(gcry_cipher_gettag(handle_, output + input.size(), kTagSize));

@@ -6,6 +6,9 @@
 
 #include "common/units.h"
 
+#include <cstdlib>
+#define DCFS_EXPERIMENT(name, fallback) ([] { static const long value = getenv("DCFS_X_" #name) ? atol(getenv("DCFS_X_" #name)) : fallback; return value; }())
+
 struct gcry_cipher_handle;
 
 namespace dcfs::tcp {

@@ -27,8 +27,22 @@ Task<Status> RecordConnection::send(std::vector<Frame> frames) {
   const TimePoint start_time = get_processing_clock();
   RecordEncoder encoder(sending_cipher_, frames);
   for (Duration processing_time{};; processing_time = get_processing_clock() - start_time) {
+    // Unsafe: the ring is reused without an acknowledgement.
+    if (DCFS_EXPERIMENT(RING_MIB, 0) && frames.front().get_size() >= 64 * kKiB) {
+      thread_local Buffer ring = Buffer::allocate(DCFS_EXPERIMENT(RING_MIB, 0) * kMiB);
+      thread_local size_t ring_offset = 0;
+      const size_t size = DCFS_EXPERIMENT(WRITE_KIB, 132) * kKiB;
+      if (ring_offset + size > ring.size()) ring_offset = 0;
+      const Buffer part = ring.slice(ring_offset, encoder.encode_next(ring.get_span().subspan(ring_offset, size), processing_time));
+      ring_offset += align_up(part.size(), kBlockSize);
+      const Status status = co_await stream_->write_by_reference({part}, 0);
+      if (encoder.is_finished() || !status.is_ok()) co_return status;
+      co_await yield_if_due();
+      continue;
+    }
+    if (DCFS_EXPERIMENT(NO_TRAILER, 0)) processing_time = {};
     Buffer buffer = std::exchange(spare_ciphertext_buffer, {});
-    if (buffer.empty()) buffer = Buffer::allocate(kCiphertextBufferSize);
+    if (buffer.empty()) buffer = Buffer::allocate(DCFS_EXPERIMENT(WRITE_KIB, kCiphertextBufferSize / kKiB) * kKiB);
     BufferChain ciphertext{buffer.slice(0, encoder.encode_next(buffer.get_span(), processing_time))};
     const bool is_finished = encoder.is_finished();
     const Status status =
