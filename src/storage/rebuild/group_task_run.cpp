@@ -7,6 +7,8 @@
 #include "storage/drives/map_queries.h"
 #include "storage/pieces/stripe_resolver.h"
 
+#include "runtime/tcp/record_cipher.h"
+
 namespace dcfs::storage {
 namespace {
 
@@ -157,6 +159,16 @@ Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<Strip
     for (PieceRange& piece : *pieces) {
       const DriveId drive = plan_.holders[std::countr_zero(destinations)].drive;
       destinations &= destinations - 1;
+      if (DCFS_EXPERIMENT(STRIPE_TAG, 0)) {
+        // The cost of the check: a key for the stripe, and one pass over the piece. No tag is stored yet.
+        tcp::RecordCipher cipher({static_cast<uint8_t>(get_random()())});
+        thread_local const Buffer scratch = Buffer::allocate(16 * kKiB);
+        for (const Buffer& buffer : BufferChain{piece.data}) {
+          for (size_t offset = 0; offset + scratch.size() <= buffer.size(); offset += scratch.size()) {
+            cipher.encrypt_part(buffer.get_span().subspan(offset, scratch.size()), scratch.data());
+          }
+        }
+      }
       stores.push_back(
           store_piece({drive, task_.group_id(), task_.group_version(), job.stripe, job.layout, std::move(piece)}));
     }
