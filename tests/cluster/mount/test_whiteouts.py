@@ -50,6 +50,16 @@ def test_a_rename_leaves_a_whiteout_within_and_across_shards(prepare_cluster):
     cluster.run_client_command("fsck")
 
 
+def test_a_whiteout_is_refused_at_the_inode_limit(cluster):
+    cluster.run_client_command("volume create", "team", "--inode-limit", "2")
+    volume = cluster.mount() / "team"
+    (volume / "source").write_bytes(b"data")
+    assert rename_with_whiteout(volume / "source", volume / "target") == errno.EDQUOT
+    assert os.listdir(volume) == ["source"]
+    (volume / "source").rename(volume / "target")
+    assert (volume / "target").read_bytes() == b"data"
+
+
 def test_overlayfs_keeps_its_upper_directory_in_dcfs(mounts, tmp_path):
     first, second = mounts
     lower, merged = tmp_path / "lower", tmp_path / "merged"

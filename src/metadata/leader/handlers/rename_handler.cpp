@@ -4,6 +4,7 @@
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/mutation.h"
 #include "metadata/leader/trash/trash.h"
+#include "metadata/leader/volumes/quota_enforcement.h"
 #include "metadata/leader/volumes/volume_rules.h"
 
 namespace dcfs::metadata {
@@ -57,17 +58,18 @@ Status check_target(const proto::Rename::Request& request, const proto::EntryRec
 }
 
 // Returns the entry that replaces the source. Its inode is on the source's shard, so both change in one command.
-Result<proto::EntryRecord> plan_whiteout(const Leadership& leadership, const proto::Rename::Request& request,
-                                         NamespacePlan& plan) {
+Task<Result<proto::EntryRecord>> plan_whiteout(Leadership& leadership, const proto::Rename::Request& request,
+                                               NamespacePlan& plan) {
   proto::CreateInode::Request creation;
   creation.set_directory_id(request.source_directory_id());
   creation.set_name(request.source_name());
   creation.set_mode(S_IFCHR);
   creation.set_user_id(request.whiteout().user_id());
   creation.set_group_id(request.whiteout().group_id());
-  DCFS_ASSIGN_OR_RETURN(const auto parent, read_directory(leadership.get_state(), creation.directory_id()));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto parent, read_directory(leadership.get_state(), creation.directory_id()));
+  DCFS_CO_RETURN_IF_ERROR(co_await check_creation_quota(leadership, parent.attributes().volume_id()));
   *plan.changes[leadership.shard_id].mutable_new_inode() = make_inode(creation, parent);
-  return make_entry(0, S_IFCHR);
+  co_return make_entry(0, S_IFCHR);
 }
 
 Task<Result<NamespacePlan>> plan_rename(Leadership& leadership, const proto::Rename::Request& request,
@@ -95,7 +97,7 @@ Task<Result<NamespacePlan>> plan_rename(Leadership& leadership, const proto::Ren
   std::optional<proto::EntryRecord> replacement;
   if (request.exchange()) replacement = target;
   if (request.has_whiteout()) {
-    DCFS_CO_ASSIGN_OR_RETURN(replacement, plan_whiteout(leadership, request, plan));
+    DCFS_CO_ASSIGN_OR_RETURN(replacement, co_await plan_whiteout(leadership, request, plan));
   }
   plan.add_set_entry(source_parent_id, request.source_name(), source.inode_id(), replacement);
   plan.add_set_entry(target_parent_id, request.target_name(), target.inode_id(), moved);
