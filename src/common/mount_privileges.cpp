@@ -43,6 +43,8 @@ bool has_process_vm_readv() {
 
 }  // namespace
 
+bool can_administer_all_namespaces() { return has_capability(CAP_SYS_ADMIN) && is_in_initial_user_namespace(); }
+
 bool has_proc_of_own_pid_namespace() {
   // The field has one id for each PID namespace, from that of /proc down to that of the process.
   const Result<std::string> status = read_text_file("/proc/self/status");

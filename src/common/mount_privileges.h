@@ -11,6 +11,9 @@ inline constexpr char kUnprivilegedMountOption[] = "unprivileged";
 // names each missing prerequisite.
 Status check_mount_privileges();
 
+// True with CAP_SYS_ADMIN in the initial user namespace.
+bool can_administer_all_namespaces();
+
 // False if /proc is not mounted, or if its process ids are those of another PID namespace.
 bool has_proc_of_own_pid_namespace();
 

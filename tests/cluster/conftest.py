@@ -4,8 +4,9 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import Cluster
+from harness import Cluster, run_command
 from known_issue import KnownIssueError
+from system_calls import CLONE_FS, CLONE_NEWNS, LIBC, MNT_DETACH, open_descriptor
 
 PORTS_PER_WORKER = 256
 PORTS_PER_CLUSTER = 128
@@ -54,6 +55,26 @@ def cluster(prepare_cluster):
 @pytest.fixture
 def mounts(cluster):
     return cluster.mount(), cluster.mount()
+
+
+@pytest.fixture
+def private_mount_namespace():
+    """Runs a test in its own mount namespace.
+
+    A new namespace copies all mounts and keeps them alive, so concurrent tests that create one would affect each other.
+    """
+    working_directory = Path.cwd()
+    with open_descriptor("/proc/thread-self/ns/mnt", os.O_RDONLY) as original_namespace:
+        assert LIBC.unshare(CLONE_NEWNS) == 0
+        try:
+            run_command("mount", "--make-rprivate", "/")
+            for line in Path("/proc/thread-self/mounts").read_bytes().splitlines():
+                if b"/dcfs-test-" in (mount_point := line.split()[1]):
+                    LIBC.umount2(mount_point, MNT_DETACH)
+            yield
+        finally:
+            assert LIBC.unshare(CLONE_FS) == 0 and LIBC.setns(original_namespace, CLONE_NEWNS) == 0
+            os.chdir(working_directory)
 
 
 @pytest.fixture(autouse=True)

@@ -1,73 +1,119 @@
 #include "fuse/procfs/mount_tables.h"
 
 #include <fcntl.h>
+#include <linux/kcmp.h>
 #include <poll.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <fstream>
-#include <limits>
-#include <map>
+
+#include "common/mount_privileges.h"
+#include "fuse/procfs/foreign_descriptors.h"
+#include "fuse/procfs/mount_namespaces.h"
 
 namespace dcfs::fuse {
 namespace {
 
-struct Mount {
-  int parent_id = 0;
-  std::string device;
-  std::string root;  // Inside its file system.
-  std::string mount_point;
-};
-
-// The kernel writes a space, a tab, a newline or a backslash as a backslash and three octal digits.
-std::filesystem::path decode_path(std::string text) {
-  for (size_t index = 0; (index = text.find('\\', index)) != std::string::npos; ++index)
-    text.replace(index, 4, 1, static_cast<char>(std::strtol(text.substr(index + 1, 3).c_str(), nullptr, 8)));
-  return text;
-}
-
-MountPointPaths read_mount_points(const std::filesystem::path& process_directory, dev_t device) {
-  std::map<int, Mount> mounts;
-  std::ifstream table(process_directory / "mountinfo");
-  int id = 0;
-  for (Mount mount; table >> id >> mount.parent_id >> mount.device >> mount.root >> mount.mount_point;) {
-    mounts[id] = mount;
-    table.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
-  }
-  const std::string device_number = fmt::format("{}:{}", major(device), minor(device));
+MountPointPaths find_mount_points(const MountTable& table, dev_t device) {
   MountPointPaths paths;
-  for (const auto& [mount_id, mount] : mounts) {
-    const auto parent = mounts.find(mount.parent_id);
-    if (parent == mounts.end() || parent->first == mount_id || parent->second.device != device_number) continue;
-    const auto suffix = decode_path(mount.mount_point).lexically_relative(decode_path(parent->second.mount_point));
-    paths.insert((decode_path(parent->second.root) / suffix).relative_path());
+  for (const auto& [mount_id, mount] : table) {
+    const auto parent = table.find(mount.parent_id);
+    if (parent == table.end() || parent->first == mount_id || parent->second.device != device) continue;
+    const auto suffix = std::filesystem::path(mount.mount_point).lexically_relative(parent->second.mount_point);
+    paths.insert((parent->second.root / suffix).relative_path());
   }
   return paths;
 }
 
-// Returns an empty string for a process that has exited. The link needs the right to trace the process. Its mount table
-// needs none, and no two namespaces share a mount id.
-std::string identify_namespace(const std::filesystem::path& process_directory) {
+// The result is equal for threads with the same namespace and root directory, and empty for one that has exited. The
+// links need the right to trace the thread. Its mount table needs none, and no two namespaces share a mount id.
+std::string identify_mount_table(const std::filesystem::path& thread_directory) {
   std::error_code error;
-  std::string name = std::filesystem::read_symlink(process_directory / "ns/mnt", error);
-  if (error == std::errc::permission_denied) std::ifstream(process_directory / "mountinfo") >> name;
+  std::string name = std::filesystem::read_symlink(thread_directory / "ns/mnt", error);
+  if (!error) return name + std::filesystem::read_symlink(thread_directory / "root", error).string();
+  std::ifstream(thread_directory / "mountinfo") >> name;
   return name;
 }
 
+// Finds namespaces through what keeps them alive: threads, descriptors and bind mounts.
+class NamespaceSearch {
+ public:
+  NamespaceSearch(dev_t device, bool can_enter_namespaces) : device_(device) {
+    if (struct stat status{}; can_enter_namespaces && ::stat("/proc/self/ns/mnt", &status) == 0)
+      namespace_device_ = status.st_dev;
+  }
+
+  MountPointPaths list_mount_points() && {
+    add_thread("/proc/self");
+    for (const uint32_t process_id : list_other_processes()) {
+      std::error_code error;
+      for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process_id), error), end;
+           entry != end; entry.increment(error)) {
+        add_thread(entry->path());
+        add_descriptors(process_id, std::stoul(entry->path().filename()));
+      }
+    }
+    return std::move(paths_);
+  }
+
+ private:
+  void add_thread(const std::filesystem::path& directory) {
+    const std::string name = identify_mount_table(directory);
+    if (name.empty() || visited_tables_.contains(name)) return;
+    add_namespace(UniqueDescriptor(::open((directory / "ns/mnt").c_str(), O_PATH | O_CLOEXEC)));
+    const MountTable table = read_mount_table(directory);
+    paths_.merge(find_mount_points(table, device_));
+    // The thread can have exited or changed its namespace meanwhile.
+    if (identify_mount_table(directory) == name) visited_tables_.insert(name);
+  }
+
+  void add_descriptors(uint32_t process_id, uint32_t thread_id) {
+    if (!namespace_device_) return;
+    if (thread_id != process_id && ::syscall(SYS_kcmp, process_id, thread_id, KCMP_FILES, 0, 0) <= 0) return;
+    for (const ProcessDescriptor descriptor : list_descriptors_on_device(thread_id, *namespace_device_)) {
+      const std::string path = fmt::format("/proc/{}/fd/{}", thread_id, descriptor.number);
+      add_namespace(UniqueDescriptor(::open(path.c_str(), O_PATH | O_CLOEXEC)));
+    }
+  }
+
+  // `path_descriptor` has O_PATH. It can be of any file, because another process controls its path.
+  void add_namespace(const UniqueDescriptor& path_descriptor) {
+    struct statx status{};
+    if (::statx(path_descriptor.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
+        makedev(status.stx_dev_major, status.stx_dev_minor) != namespace_device_ ||
+        !visited_namespaces_.insert(status.stx_ino).second) {
+      return;
+    }
+    const std::string path = fmt::format("/proc/thread-self/fd/{}", path_descriptor.get());
+    const auto contents = inspect_namespace(UniqueDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+    if (!contents) return;
+    paths_.merge(find_mount_points(contents->table, device_));
+    for (const UniqueDescriptor& pinned : contents->pinned_namespaces) add_namespace(pinned);
+  }
+
+  const dev_t device_;
+  std::optional<dev_t> namespace_device_;  // That of nsfs, if this process can enter namespaces.
+  std::set<std::string> visited_tables_;
+  std::set<uint64_t> visited_namespaces_;
+  MountPointPaths paths_;
+};
+
 }  // namespace
 
-MountPointPaths list_own_mount_points(dev_t device) { return read_mount_points("/proc/self", device); }
+MountPointPaths list_own_mount_points(dev_t device) {
+  return find_mount_points(read_mount_table("/proc/self"), device);
+}
 
 MountPointPaths list_all_mount_points(dev_t device) {
-  MountPointPaths paths;
-  std::set<std::string> namespaces;
-  const auto add_namespace = [&](const std::filesystem::path& process_directory) {
-    const std::string name = identify_namespace(process_directory);
-    if (!name.empty() && namespaces.insert(name).second) paths.merge(read_mount_points(process_directory, device));
-  };
-  add_namespace("/proc/self");
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error))
-    add_namespace(entry->path());
+  MountPointPaths paths = list_own_mount_points(device);
+  const auto add_table = [&](const MountTable& table) { paths.merge(find_mount_points(table, device)); };
+  // It includes the mounts outside the root directory of this process.
+  const auto own_namespace = inspect_namespace(UniqueDescriptor(::open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC)));
+  if (own_namespace) add_table(own_namespace->table);
+  if (!visit_other_mount_tables(add_table) || !can_administer_all_namespaces())
+    paths.merge(NamespaceSearch(device, own_namespace.has_value()).list_mount_points());
   return paths;
 }
 

@@ -5,7 +5,7 @@
 
 #include "common/files.h"
 
-// Finds the mount points inside one file system, from /proc/PID/mountinfo.
+// Finds the mount points inside one file system.
 namespace dcfs::fuse {
 
 // Relative to the root directory of the file system, by the names that the kernel has cached.
@@ -13,7 +13,7 @@ using MountPointPaths = std::set<std::filesystem::path>;
 
 // For the file system `device` in the mount namespace of this process.
 MountPointPaths list_own_mount_points(dev_t device);
-// The same for the namespaces of all processes that this one may trace. It can block.
+// The same for all namespaces that the kernel lets this process find. It can block.
 MountPointPaths list_all_mount_points(dev_t device);
 
 // Detects the changes of this process's mount namespace.

@@ -6,17 +6,28 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import Cluster, run_command
-from system_calls import RENAME_EXCHANGE, expect_errno, rename_with_flags, requires_root
+from system_calls import (
+    CLONE_NEWNS,
+    LIBC,
+    RENAME_EXCHANGE,
+    expect_errno,
+    forbid_system_call,
+    rename_with_flags,
+    requires_root,
+)
 from test_cached_names import mount_twice
 from test_mapping_races import repeat_in_child
 from test_mount_restart import crash_and_restart, kill_mount
 from test_mount_upgrade import upgrade_mount
 from test_supervisor import list_supervisors
 
-pytestmark = requires_root
+pytestmark = [requires_root, pytest.mark.usefixtures("private_mount_namespace")]
+
+SYS_LISTMOUNT = 458
 
 
 def list_mount_points(mount):
@@ -147,6 +158,61 @@ def test_a_mount_in_another_namespace_follows_a_rename_by_another_mount(cluster,
         assert not (second / "data/old").exists()
         container.communicate(b"\n")
     assert container.returncode == 0
+
+
+@pytest.fixture(params=["listmount", "no_listmount"])
+def mounts_by_interface(request, cluster):
+    """Like `mounts`. Without listmount(2), the second one finds namespaces as before Linux 6.12."""
+    with ThreadPoolExecutor(1) as thread:
+        if request.param == "no_listmount":
+            thread.submit(forbid_system_call, SYS_LISTMOUNT).result()
+        return cluster.mount(), thread.submit(cluster.mount).result()
+
+
+def rename_and_look_up_old_name(mounts):
+    (mounts[0] / "old").rename(mounts[0] / "new")
+    with contextlib.suppress(InterruptedError):
+        assert not (mounts[1] / "old").exists()
+    assert not (mounts[1] / "old").exists()
+
+
+@pytest.mark.parametrize(
+    ("pin_command", "namespace_path"),
+    [("true", "namespace"), ("exec 3<namespace; umount --lazy namespace", "/proc/self/fd/3")],
+    ids=["bind_mount", "descriptor"],
+)
+def test_a_mount_in_a_namespace_without_a_process_follows_a_rename(
+    mounts_by_interface, tmp_path, pin_command, namespace_path
+):
+    first, second = mounts_by_interface
+    (first / "old/volume").mkdir(parents=True)
+    (tmp_path / "namespace").touch()
+    script = f"""unshare --mount=namespace mount -t tmpfs tmpfs "$0/old/volume"
+        {pin_command}
+        echo
+        read line
+        nsenter --mount={namespace_path} touch "$0/new/volume/file"
+    """
+    # A namespace can pin only one with a greater id, and recent kernels order the ids only on each processor.
+    command = ["taskset", "-c", str(min(os.sched_getaffinity(0))), "unshare", "--mount", "sh", "-ec", script, second]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=tmp_path) as holder:
+        assert holder.stdout.readline() == b"\n"
+        rename_and_look_up_old_name(mounts_by_interface)
+        holder.communicate(b"\n")
+    assert holder.returncode == 0
+    assert os.listdir(first / "new/volume") == []
+
+
+def test_a_mount_in_the_namespace_of_one_thread_follows_a_rename(mounts_by_interface):
+    first, second = mounts_by_interface
+    (first / "old/volume").mkdir(parents=True)
+    with ThreadPoolExecutor(1) as thread:
+        assert thread.submit(LIBC.unshare, CLONE_NEWNS).result() == 0
+        thread.submit(run_command, "mount", "--make-rprivate", "/").result()
+        thread.submit(run_command, "mount", "-t", "tmpfs", "tmpfs", second / "old/volume").result()
+        rename_and_look_up_old_name(mounts_by_interface)
+        thread.submit((second / "new/volume/file").touch).result()
+    assert os.listdir(first / "new/volume") == []
 
 
 @pytest.fixture

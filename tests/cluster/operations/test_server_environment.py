@@ -1,18 +1,15 @@
 """Servers whose addresses change, whose `directory` fills up, or that lack io_uring."""
 
 import contextlib
-import ctypes
-import errno
 import json
 import os
 import re
 import shutil
-import struct
 
 import pytest
 from harness import DCFS, MIB, make_data, run_command, wait_until
 from io_uring import IO_URING_SETUP
-from system_calls import LIBC
+from system_calls import forbid_system_call
 
 SERVER_COUNT = 6
 DATA = make_data(3 * MIB, seed=1)
@@ -80,19 +77,7 @@ def test_servers_warn_of_a_full_directory_and_recover_from_it(cluster):
 
 def forbid_io_uring():
     """Installs a seccomp filter that fails io_uring_setup with EPERM, as container runtimes do."""
-    load_call_number, jump_if_equal, return_value = 0x20, 0x15, 0x06
-    fail_call, allow_call = 0x50000 | errno.EPERM, 0x7FFF0000
-    pr_set_no_new_privs, pr_set_seccomp, seccomp_mode_filter = 38, 22, 2
-    instructions = [
-        (load_call_number, 0, 0, 0),
-        (jump_if_equal, 0, 1, IO_URING_SETUP),
-        (return_value, 0, 0, fail_call),
-        (return_value, 0, 0, allow_call),
-    ]
-    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *instruction) for instruction in instructions))
-    program = struct.pack("HP", len(instructions), ctypes.addressof(code))
-    assert LIBC.prctl(pr_set_no_new_privs, 1, 0, 0, 0) == 0
-    assert LIBC.prctl(pr_set_seccomp, seccomp_mode_filter, program) == 0
+    forbid_system_call(IO_URING_SETUP)
 
 
 def test_a_server_without_io_uring_refuses_to_start(cluster):

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import multiprocessing
 import os
@@ -15,6 +16,9 @@ LIBC = ctypes.CDLL(None, use_errno=True)
 BLOCK_SIZE = 4096
 NOBODY = 65534
 AT_FDCWD = -100
+CLONE_FS = 0x200
+CLONE_NEWNS = 0x20000
+MNT_DETACH = 2
 RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
 FALLOC_FL_KEEP_SIZE = 1
@@ -151,3 +155,20 @@ def run_in_children(function, argument_lists):
 
 def run_in_child(function, *arguments):
     return run_in_children(function, [arguments])[0]
+
+
+def forbid_system_call(call_number):
+    """Installs a seccomp filter that fails `call_number` with EPERM in this thread and its later children."""
+    load_call_number, jump_if_equal, return_value = 0x20, 0x15, 0x06
+    fail_call, allow_call = 0x50000 | errno.EPERM, 0x7FFF0000
+    pr_set_no_new_privs, pr_set_seccomp, seccomp_mode_filter = 38, 22, 2
+    instructions = [
+        (load_call_number, 0, 0, 0),
+        (jump_if_equal, 0, 1, call_number),
+        (return_value, 0, 0, fail_call),
+        (return_value, 0, 0, allow_call),
+    ]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *instruction) for instruction in instructions))
+    program = struct.pack("HP", len(instructions), ctypes.addressof(code))
+    assert LIBC.prctl(pr_set_no_new_privs, 1, 0, 0, 0) == 0
+    assert LIBC.prctl(pr_set_seccomp, seccomp_mode_filter, program) == 0
