@@ -46,7 +46,7 @@ std::vector<std::string> prepare_benchmark_mount() {
   if (check_mount_privileges().is_ok()) return {};
   // With kernel.yama.ptrace_scope 1, this permits the descendants of the given process. Without Yama it fails.
   std::ignore = ::prctl(PR_SET_PTRACER, ::getpid());
-  return {kUnprivilegedMountOption};
+  return {kUnprivilegedMountOption, "async"};
 }
 
 }  // namespace dcfs

@@ -14,7 +14,8 @@ Result<ProcessIdentity> start_mount_process(const std::filesystem::path& config_
                                             const std::vector<std::string>& options);
 
 // Returns the options for a mount that this process starts for its own use. Without the privileges of a mount, they are
-// `unprivileged`, and this process allows its children to trace it.
+// `unprivileged` and `async`, so the caller must not rely on syncfs(2), and this process allows its children to trace
+// it.
 std::vector<std::string> prepare_benchmark_mount();
 
 }  // namespace dcfs

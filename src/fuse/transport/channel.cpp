@@ -114,20 +114,25 @@ Result<std::unique_ptr<Channel>> Channel::mount(const std::filesystem::path& mou
   return channel;
 }
 
-Status Channel::start_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
-                              const fuse_lowlevel_ops& operations, const ChannelState* inherited) {
-  can_map_direct_io_files_ = !fuse_options.refuses_writable_mappings;
+Status Channel::create_session(const std::string& libfuse_options, const fuse_lowlevel_ops& operations) {
   std::string program = "dcfs";
-  std::string options = fmt::format("-o{},max_read={}", fuse_options.libfuse_options, max_io_size_);
+  std::string options = fmt::format("-o{},max_read={}", libfuse_options, max_io_size_);
   std::array argument_values{program.data(), options.data()};
   fuse_args arguments{.argc = argument_values.size(), .argv = argument_values.data(), .allocated = 0};
   session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
   fuse_opt_free_args(&arguments);
   if (session_ == nullptr) return make_error(ErrorCode::kIoError, "cannot create a FUSE session with {}", options);
+  return {};
+}
+
+Status Channel::start_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
+                              const fuse_lowlevel_ops& operations, const ChannelState* inherited) {
+  can_map_direct_io_files_ = !fuse_options.refuses_writable_mappings;
+  if (inherited) DCFS_RETURN_IF_ERROR(create_session(fuse_options.libfuse_options, operations));
   DCFS_ASSIGN_OR_RETURN(restart_memory_,
                         inherited ? RestartMemory::attach(UniqueDescriptor(inherited->restart_memory_descriptor))
                                   : RestartMemory::create());
-  DCFS_RETURN_IF_ERROR(inherited ? adopt_session(*inherited) : mount_session(mount_point, fuse_options));
+  DCFS_RETURN_IF_ERROR(inherited ? adopt_session(*inherited) : mount_session(mount_point, fuse_options, operations));
   mount_point_ = inherited ? MountPoint(inherited->mount_path, inherited->mount_device) : MountPoint(mount_point);
   request_slots_ = restart_memory_.open_request_slots(get_descriptor());
 
@@ -209,18 +214,33 @@ Result<UniqueDescriptor> Channel::mount_on_loop_device(const std::filesystem::pa
   return connection;
 }
 
-Status Channel::mount_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options) {
+Status Channel::mount_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
+                              const fuse_lowlevel_ops& operations) {
   Result<UniqueDescriptor> connection = mount_on_loop_device(mount_point, fuse_options);
   is_block_mount_ = connection.is_ok();
+  std::string libfuse_options = fuse_options.libfuse_options;
   if (!is_block_mount_) {
+    const std::string reason(connection.get_status().get_message());
     if (!fuse_options.is_unprivileged) {
       return make_error(connection.get_code(),
                         "sync and syncfs commit nothing without a loop device: {}. Load the module loop and allow "
                         "access to /dev/loop*, or pass -o {} and accept the limits in docs/posix.md",
-                        connection.get_status().get_message(), kUnprivilegedMountOption);
+                        reason, kUnprivilegedMountOption);
     }
-    DCFS_LOG_INFO("sync and syncfs will commit nothing on this mount: {}", connection.get_status().get_message());
+    if (fuse_options.has_sync_mode) {
+      DCFS_LOG_INFO("sync and syncfs will commit nothing on this mount: {}", reason);
+    } else {
+      // The option `async` makes writes much faster, and is off because syncfs(2) then succeeds without a commit. Turn
+      // it on if all programs use fsync(2), msync(2) or close(2) instead (journal/bugs/syncfs-commits-nothing.md).
+      libfuse_options += ",sync";
+      can_map_direct_io_files_ = false;
+      DCFS_LOG_INFO(
+          "this mount commits each write and refuses writable shared mappings, because it gets no sync or syncfs: {}. "
+          "If no program relies on those calls, pass -o async",
+          reason);
+    }
   }
+  DCFS_RETURN_IF_ERROR(create_session(libfuse_options, operations));
   // libfuse takes such a path for the descriptor of an existing mount.
   const std::string path = is_block_mount_ ? fmt::format("/dev/fd/{}", connection->release()) : mount_point.string();
   if (fuse_session_mount(session_, path.c_str()) == 0) return {};
@@ -329,9 +349,11 @@ void Channel::process_request(std::span<char> bytes) {
   request.mem = bytes.data();
   request.size = bytes.size();
   if (auto* header = static_cast<fuse_in_header*>(request.mem); header->opcode == FUSE_INIT) {
+    auto& init = *reinterpret_cast<fuse_init_in*>(header + 1);
+    // A successor derives the mode from the saved request, because its release can have another default.
+    if (!can_map_direct_io_files_ && (init.flags & FUSE_INIT_EXT)) init.flags2 &= ~kAllowSharedMmapFlag;
     init_request_.assign(bytes.data(), bytes.size());
     if (init_handler_) init_handler_();
-    const auto& init = *reinterpret_cast<const fuse_init_in*>(header + 1);
     can_map_direct_io_files_ &= (init.flags & FUSE_INIT_EXT) && (init.flags2 & kAllowSharedMmapFlag);
   } else if (header->opcode == FUSE_SYNCFS && !sync_device_) {  // Otherwise libfuse answers ENOSYS.
     header->opcode = FUSE_FSYNCDIR;

@@ -57,8 +57,8 @@ class Channel {
   static void* get_context(fuse_req_t request) { return static_cast<Channel*>(fuse_req_userdata(request))->context_; }
   const MountPoint& get_mount_point() const { return mount_point_; }
   uint32_t get_max_io_size() const { return max_io_size_; }
-  // False before Linux 6.6, and with the option readonly_mmap. All writable descriptors have direct_io, so no mapping
-  // can then be shared and writable.
+  // False before Linux 6.6, with the option readonly_mmap, and by default without a block device. All writable
+  // descriptors have direct_io, so no mapping can then be shared and writable.
   bool can_map_direct_io_files() const { return can_map_direct_io_files_; }
   int get_descriptor() const { return fuse_session_fd(session_); }
   // Null if the kernel sends SYNCFS, or if the mount has no block device.
@@ -107,6 +107,7 @@ class Channel {
   enum class ReplyKind : uint8_t { kOther, kInit, kOpen, kDeferred };
 
   Channel(void* context, uint32_t max_page_count);
+  Status create_session(const std::string& libfuse_options, const fuse_lowlevel_ops& operations);
   Status start_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
                        const fuse_lowlevel_ops& operations, const ChannelState* inherited);
   Status adopt_session(const ChannelState& state);
@@ -118,7 +119,8 @@ class Channel {
   Result<UniqueDescriptor> mount_on_loop_device(const std::filesystem::path& mount_point,
                                                 const KernelOptions& fuse_options);
   size_t get_receive_buffer_size() const;
-  Status mount_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options);
+  Status mount_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
+                       const fuse_lowlevel_ops& operations);
   void negotiate_features(fuse_conn_info& connection);
   ssize_t write_reply(std::span<iovec> segments);
   void amend_reply(ReplyKind kind, iovec reply) const;

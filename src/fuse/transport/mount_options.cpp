@@ -114,6 +114,7 @@ Result<KernelOptions> convert_mount_options(const std::string& source, const std
     const auto* known = std::ranges::find(kKernelOptions, option, &KernelOption::name);
     if (known == kKernelOptions.end()) return make_unknown_option_error(option);
     result.mount_flags = (result.mount_flags | known->set_flags) & ~known->cleared_flags;
+    result.has_sync_mode |= ((known->set_flags | known->cleared_flags) & MS_SYNCHRONOUS) != 0;
     result.libfuse_options += "," + option;
   }
   return result;

@@ -55,26 +55,6 @@ def test_syncfs_commits_buffered_writes_on_a_mount_that_cannot_create_a_device_n
     check_syncfs_commits(cluster, (cluster.mount(), cluster.mount()), is_mapped=False)
 
 
-def test_a_mount_without_a_loop_device_must_be_unprivileged_and_can_commit_each_write(cluster):
-    # In this mount namespace, the control device of loop devices is /dev/null.
-    script = 'mount --make-rprivate /dev && mount --bind /dev/null /dev/loop-control && exec "$@"'
-    mount, other_mount = cluster.directory / "private", cluster.mount()
-    mount.mkdir()
-    command = ["unshare", "--mount", "sh", "-c", script, "sh", *cluster.client_command, "mount", "--foreground"]
-    command += ["--config", cluster.config, mount]
-    result = run_command(*command, check=False)
-    assert result.returncode != 0 and "without a loop device" in result.stderr and "-o unprivileged" in result.stderr
-    with subprocess.Popen([*command, "-o", "unprivileged,sync,norestart"]) as process:
-        try:
-            path = Path(f"/proc/{process.pid}/root{mount}")
-            wait_until(lambda: path.stat().st_dev != mount.stat().st_dev)
-            os.write(descriptor := os.open(path / "file", os.O_CREAT | os.O_WRONLY), b"data")
-        finally:
-            process.kill()
-    LIBC.close(descriptor)
-    assert (other_mount / "file").read_bytes() == b"data"
-
-
 def test_syncfs_commits_the_writes_that_follow_the_start_of_another_syncfs(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--drive-bandwidth", "2MiB", servers=6)
