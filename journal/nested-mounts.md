@@ -37,7 +37,7 @@ Medians in three alternating runs, on a host with 900 processes and a load avera
 | `stat` of a path with two names, µs | 35, 48, 35 | 36, 36, 36 |
 | First `stat` of a cached directory that another mount has renamed, ms | 1.0, 1.2, 1.7 | 15.2, 13.4, 10.9 |
 
-The second row is the search of `/proc`. `NS_MNT_GET_NEXT` and `listmount` would avoid it on recent kernels, but were not tried.
+The second row is the search of `/proc`. Recent kernels [avoid it](#namespaces).
 
 ## Mount points that are files
 
@@ -52,8 +52,34 @@ and so does any lookup of it that fails, as in an outage. `umount` gets the old 
 
 A wrong guess was that a mount without `CAP_SYS_PTRACE` cannot see other namespaces. Only the link `ns/mnt` needs that right, and it served only to skip duplicates. The first mount id in `mountinfo` does that too.
 
-A namespace that has no process in the mount's `/proc` is still not found. Linux 6.1 has no call that lists mount namespaces, and FUSE does not tell whether an entry is a mount point.
+Release 0.4.0 read one `mountinfo` for each process. It missed a namespace that only a bind mount, a descriptor or a thread other than the first keeps alive. There are now two methods:
+
+- From Linux 6.12, `NS_MNT_GET_NEXT` and `NS_MNT_GET_PREV` list the namespaces, and `listmount` and `statmount` read them.
+- If one of those fails, or the mount lacks `CAP_SYS_ADMIN` in the initial user namespace, it also searches all threads and descriptors. It enters each namespace with `setns` on a new thread, and follows the bind mounts of namespaces there.
+  It opens those with `RESOLVE_CACHED`, because a path through dcfs would deadlock, and one through another user's FUSE mount could hang.
+
+First `stat` of a cached directory that another mount has renamed, on Linux 7.3 with 506 processes, 919 threads and a load average of 28. Medians of 15 calls in three alternating runs:
+
+| Method | ms |
+| --- | --- |
+| 0.4.0 | 9.6, 10.7, 10.5 |
+| `listmount` | 3.5, 3.7, 4.1 |
+| The search, forced by a seccomp filter | 71.0, 74.6, 75.9 |
+
+So older kernels pay seven times as much, once for each cached entry that another client renames. A cache of the result would miss new namespaces, which nothing reports. No older kernel was run.
+
+Two tests of mounts on files failed at first, because the `unshare` of a concurrent test had copied their mount, and dcfs rightly kept protecting the copy. Release 0.4.0 does the same. Each test now has its own namespace.
+
+## What Linux hides
+
+From the sources of 6.1 and 6.12. Only the model that wrote the change has checked this.
+
+- `ns_ioctl` (fs/nsfs.c) of 6.1 has no request that leads to another mount namespace. `setns` needs a descriptor of the namespace or of one of its processes.
+- In 6.12, `__lookup_next_mnt_ns` (fs/namespace.c) silently skips each namespace in which the caller lacks `CAP_SYS_ADMIN`. `mntns_install` needs that and `CAP_SYS_CHROOT`, and moves the root to the topmost mount on `/`.
+- Only `copy_mnt_ns` and `init_mount_tree` call `mnt_ns_tree_add`. So the anonymous namespace of `open_tree` is not listed, and `mntns_install` refuses it.
+- FUSE reports a mount point in one place: `fuse_reverse_inval_entry` gives `EBUSY` for `FUSE_NOTIFY_DELETE`. It has called `d_invalidate` before, which unmounts.
+
+The mount therefore cannot give an error for hidden mounts alone. It could treat every cached entry as a mount point, but then the old name of each file that another client renames would give `ENOMEM`
+until the kernel evicts it. That was not built.
 
 Tests: `tests/cluster/mount/test_nested_mounts.py`.
-
-Namespaces without a process stay open. By a reviewer's (a model's) reading, `NS_MNT_GET_NEXT` and `listmount` can find them on 6.12, and `setns` on 6.1 those that a visible bind mount or descriptor pins.

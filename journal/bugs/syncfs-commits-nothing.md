@@ -1,4 +1,4 @@
-# sync and syncfs committed nothing (open without root)
+# sync and syncfs committed nothing
 
 **Found by** an audit of the system calls, by a model.
 
@@ -40,9 +40,8 @@ So before the device's write fails, the mount dirties a page of a hidden file an
   A write-back that stays pending would fail when the connection ends, but nothing orders that before the end of the device's connection, and without copied pages its `munmap` waits for it.
 
 **Root without a block device** silently got the type `fuse`. Without `CAP_MKNOD` or `CAP_SYS_CHROOT` it now mounts the loop device under its own name. Without a loop device it refuses to start, unless it has `-o unprivileged`.
-Committing each write by default was rejected: every small write would become a stripe and a Raft entry, and stores to mappings would still be missed.
 
-**Still open** with `-o unprivileged` and no loop device. A second model checked the argument against 6.12. No request reaches such a mount, so it cannot answer the call with an error either.
+**With `-o unprivileged` and no loop device**, the calls cannot commit. A second model checked the argument against 6.12. No request reaches such a mount, so it cannot answer the call with an error either.
 
 - In 6.1 and 6.12, `sync_filesystem` (fs/sync.c) has three steps. `fuse_sync_fs` returns 0 unless `fc->sync_fs` is set, `sync_blockdev` has no device, and `sync_inodes_sb` writes only dirty inodes.
   It does not wait for the daemon either, because the write-back of a page ends once FUSE has copied it.
@@ -52,6 +51,19 @@ Committing each write by default was rejected: every small write would become a 
   becomes dirty only with the write-back cache, under which the kernel ignores the sizes in replies.
 - From reading only: `generic_file_direct_write` also dirties an inode if its size falls between the reply and that function's comparison. `syncfs` would then send a `SETATTR`. The mount would have to stage that race
   after every commit, and the result of the request does not reach the caller. That was not built.
-- Committing each write before it returns is the mount option `sync`.
 
-**Tests.** `tests/cluster/test_syncfs.py`, with and without `-o loop_syncfs`. Those of a commit, a loss, the last reference and a killed mount also passed on Linux 5.10 under QEMU.
+So such a mount leaves nothing for them to commit: it defaults to `sync` and `readonly_mmap`. Release 0.4.0 rejected that for its cost, which left a silent loss as the default.
+Three alternating runs with one writer, 12 local servers on tmpfs, and a load average of 28 on 32 cores, each including `close`:
+
+| Workload | `-o async` | Default |
+| --- | --- | --- |
+| 500 writes of 4 KiB, calls/s | 5,497, 7,947, 9,793 | 363, 342, 335 |
+| 64 writes of 1 MiB, MiB/s | 214, 1,112, 774 | 122, 98, 110 |
+| 100 new files of 4 KiB, files/s | 167, 194, 132 | 183, 138, 160 |
+
+- `sync` alone misses stores to mappings. Committing each write-back would not help, because `syncfs` does not wait for its reply. Refusing the mapping is the only error that the kernel allows.
+- An explicit `sync` or `async` keeps its meaning of 0.4.0, so no new option is needed, and one line of `fstab` serves both releases.
+- The kernel fixes the mapping mode at `FUSE_INIT`. A successor that applied its own default would ignore the dirty pages of a mount from 0.4.0. So the mode is in the saved request, which both releases read.
+- The other tests of `-o unprivileged` run as root with a loop device, so their mounts are unchanged. The benchmarks pass `async`.
+
+**Tests.** `test_no_loop_device.py` in `tests/cluster/mount`, and `test_syncfs.py` with and without `-o loop_syncfs`. Those of a commit, a loss, the last reference and a killed mount also passed on Linux 5.10 under QEMU.
