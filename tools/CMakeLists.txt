@@ -2,8 +2,6 @@
 dcfs_add_library(simulation dcfs_runtime dcfs_drive dcfs_raft)
 dcfs_add_library(projection dcfs_manager dcfs_simulation)
 dcfs_add_library(bench dcfs_admin)
-# Not the shared library, which would register the Protobuf messages a second time.
-target_sources(dcfs_bench PRIVATE $<TARGET_OBJECTS:libdcfs>)
 dcfs_add_library(commands dcfs_bench dcfs_cli dcfs_projection)
 dcfs_add_program(dcfs-bench commands/main.cpp dcfs_commands)
 # `dcfs bench` and `dcfs simulate` execute it.

@@ -8,9 +8,12 @@
 #include "bench/data_pattern.h"
 #include "common/buffer.h"
 #include "common/files.h"
+#include "common/units.h"
 
 namespace dcfs::bench {
 namespace {
+
+constexpr uint64_t kTransferSize = 4 * kMiB;
 
 void process_files(RunState& run, size_t file_count, size_t thread_count,
                    const std::function<Status(size_t)>& process) {
@@ -47,12 +50,6 @@ std::filesystem::path FileSet::get_path(const std::filesystem::path& mount, size
   return mount / directory / fmt::format("part-{:05}", index);
 }
 
-FileSet FileSet::get_staging_set() const {
-  FileSet staging = *this;
-  staging.directory += ".staging";
-  return staging;
-}
-
 Status read_and_verify(int descriptor, const FileSet& files, size_t index, uint64_t offset, std::span<uint8_t> buffer) {
   const ssize_t count = ::pread(descriptor, buffer.data(), buffer.size(), static_cast<off_t>(offset));
   // A call that fails after some of its bytes returns those. Only the next call tells an error from a wrong size.
@@ -71,27 +68,20 @@ Status read_and_verify(int descriptor, const FileSet& files, size_t index, uint6
   return make_error(ErrorCode::kCorruption, "{} returned {} bytes that differ from those written", context, count);
 }
 
-void stage_and_commit(RunState& run, const FileSet& files, const std::filesystem::path& mount,
-                      const std::function<void()>& write_files) {
-  const std::filesystem::path staging_directory = mount / files.get_staging_set().directory;
-  run.record(ensure_directory(staging_directory));
-  write_files();
+void save_file_set(RunState& run, const FileSet& files, const MountList& mounts, size_t thread_count,
+                   std::atomic<uint64_t>& transferred_bytes) {
+  FileSet staging = files;
+  staging.directory += ".staging";
+  run.record(ensure_directory(mounts[0] / staging.directory));
+  process_files(run, files.file_count, thread_count, [&](size_t index) {
+    return write_file(run, files, index, staging.get_path(mounts[index % mounts.size()], index), transferred_bytes);
+  });
   if (run.is_aborted()) return;
-  const std::filesystem::path target = mount / files.directory;
-  if (::rename(staging_directory.c_str(), target.c_str()) != 0) {
+  const std::filesystem::path target = mounts[0] / files.directory;
+  if (::rename((mounts[0] / staging.directory).c_str(), target.c_str()) != 0) {
     run.record(make_system_error(errno, fmt::format("cannot rename to {}", target.string())));
   }
   run.record(sync_directory(target.parent_path()));
-}
-
-void save_file_set(RunState& run, const FileSet& files, const MountList& mounts, size_t thread_count,
-                   std::atomic<uint64_t>& transferred_bytes) {
-  const FileSet staging = files.get_staging_set();
-  stage_and_commit(run, files, mounts[0], [&] {
-    process_files(run, files.file_count, thread_count, [&](size_t index) {
-      return write_file(run, files, index, staging.get_path(mounts[index % mounts.size()], index), transferred_bytes);
-    });
-  });
 }
 
 void verify_file_set(RunState& run, const FileSet& files, const MountList& mounts, size_t thread_count,

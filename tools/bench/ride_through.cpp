@@ -10,7 +10,6 @@
 #include "bench/client_group.h"
 #include "bench/data_pattern.h"
 #include "bench/group_filler.h"
-#include "bench/library_writers.h"
 #include "bench/scratch_cluster.h"
 #include "server/server_config.h"
 
@@ -74,11 +73,9 @@ class RideThrough {
         "dataset", 0, std::max(kMinDatasetFilesPerClient, kDatasetFileCount / options.client_count), dataset_size);
     const uint64_t checkpoint_size =
         options.checkpoint_size != 0 ? options.checkpoint_size : dataset_size / kCheckpointsPerDataset;
-    const size_t checkpoint_file_count =
-        options.writer_process_count > 0 ? options.writer_process_count : options.writer_count;
     for (uint64_t number = 1; number <= 3; ++number) {
       checkpoints_.push_back(
-          make_file_set(fmt::format("checkpoint-{}", number), number, checkpoint_file_count, checkpoint_size));
+          make_file_set(fmt::format("checkpoint-{}", number), number, options.writer_count, checkpoint_size));
     }
     small_files_ = {.directory = root_ + "/small-files",
                     .seed = derive_seed(seed_, checkpoints_.size() + 1),
@@ -95,20 +92,13 @@ class RideThrough {
   }
 
   Result<RideThroughRecord> run() {
-    if (options_.writer_process_count > 0) {
-      DCFS_ASSIGN_OR_RETURN(library_writers_, LibraryWriters::create(run_, options_.config_path, checkpoints_));
-    }
     DCFS_RETURN_IF_ERROR(options_.mounts.empty() ? start_cluster() : attach_to_mounts());
     save(dataset_, "Writing the dataset");
     save(small_files_, "Writing the small files");
     fill_lost_groups();
     run_.record(scale_throttles(1));
     if (options_.survivor_slowdown > 1) run_.record(slow_down_survivor());
-    if (library_writers_) {
-      time_phase(fmt::format("Connecting {} writer processes", options_.writer_process_count * options_.client_count),
-                 [&] { library_writers_->connect(); });
-    }
-    wait_for_start();
+    pause(to_seconds(options_.start_delay) - run_.get_seconds());
     run_.report_progress(fmt::format("Readers start, at {}/s", format_size(record_.read_rate)));
     group_.synchronize();
     const double start_time = run_.get_seconds();
@@ -235,48 +225,23 @@ class RideThrough {
     return {};
   }
 
-  Interval time_phase(std::string_view description, const std::function<void()>& run_phase) {
-    if (run_.is_aborted()) return {};
-    run_.report_progress(description);
+  using Transfer = void (*)(RunState&, const FileSet&, const MountList&, size_t, std::atomic<uint64_t>&);
+
+  Interval time_transfer(Transfer transfer, const FileSet& files, std::string_view description) {
+    if (run_.is_aborted() || files.file_count == 0) return {};
+    run_.report_progress(
+        fmt::format("{} ({})", description, format_size(files.get_total_size() * options_.client_count)));
     group_.synchronize();
     const double begin = run_.get_seconds();
-    run_phase();
+    transfer(run_, files, mounts_, options_.writer_count, transferred_bytes_);
     group_.synchronize();
     return {begin, run_.get_seconds()};
   }
-  Interval time_transfer(const FileSet& files, std::string_view description, const std::function<void()>& transfer) {
-    if (files.file_count == 0) return {};
-    return time_phase(fmt::format("{} ({})", description, format_size(files.get_total_size() * options_.client_count)),
-                      transfer);
-  }
   Interval save(const FileSet& files, std::string_view description) {
-    return time_transfer(files, description,
-                         [&] { save_file_set(run_, files, mounts_, options_.writer_count, transferred_bytes_); });
+    return time_transfer(save_file_set, files, description);
   }
   Interval verify(const FileSet& files, std::string_view description) {
-    return time_transfer(files, description,
-                         [&] { verify_file_set(run_, files, mounts_, options_.writer_count, transferred_bytes_); });
-  }
-  Interval save_checkpoint(size_t index, std::string_view description) {
-    if (!library_writers_) return save(checkpoints_[index], description);
-    return time_transfer(checkpoints_[index], description, [&] {
-      stage_and_commit(run_, checkpoints_[index], mounts_[0], [&] { library_writers_->write_checkpoint(index); });
-    });
-  }
-  Interval restore_checkpoint(size_t index) {
-    constexpr std::string_view kDescription = "Restoring it";
-    if (!library_writers_) return verify(checkpoints_[index], kDescription);
-    return time_transfer(checkpoints_[index], kDescription, [&] { library_writers_->verify_checkpoint(index); });
-  }
-  uint64_t get_progress_bytes() const {
-    return transferred_bytes_ + (library_writers_ ? library_writers_->get_written_bytes() : 0);
-  }
-
-  void wait_for_start() {
-    pause(to_seconds(options_.start_delay) - run_.get_seconds());
-    if (options_.start_file.empty() || !group_.is_leader()) return;
-    run_.report_progress(fmt::format("Waiting for the file {}", options_.start_file));
-    run_.wait_until([&] { return ::access(options_.start_file.c_str(), F_OK) == 0; }, kForever);
+    return time_transfer(verify_file_set, files, description);
   }
 
   void pause(double seconds) const {
@@ -295,8 +260,8 @@ class RideThrough {
     record_.healthy.begin = run_.get_seconds();
     pause(to_seconds(options_.healthy_duration));
     record_.healthy.end = run_.get_seconds();
-    record_.healthy_checkpoint = save_checkpoint(0, "Saving a checkpoint");
-    record_.healthy_restore = restore_checkpoint(0);
+    record_.healthy_checkpoint = save(checkpoints_[0], "Saving a checkpoint");
+    record_.healthy_restore = verify(checkpoints_[0], "Restoring it");
     pause(kSettleSeconds);
     record_.status_before = fetch_status();
   }
@@ -333,7 +298,7 @@ class RideThrough {
     std::vector<Interval> saves;
     StatusSample sample;
     while (!run_.is_aborted()) {
-      saves.push_back(save_checkpoint(1, "Saving a checkpoint"));
+      saves.push_back(save(checkpoints_[1], "Saving a checkpoint"));
       if (monitor_) sample = monitor_->get_last_sample();
       if (group_.synchronize(!sample.down_servers.empty())) break;
       run_.record(delete_tree(mounts_[0] / checkpoints_[1].directory));
@@ -351,15 +316,15 @@ class RideThrough {
     } else if (group_.is_leader()) {
       inject_fault_into_checkpoint();
     } else {
-      save_checkpoint(1, "Saving a checkpoint");
+      save(checkpoints_[1], "Saving a checkpoint");
     }
     run_.record(delete_tree(mounts_[0] / checkpoints_[0].directory));
   }
 
   void inject_fault_into_checkpoint() {
-    const uint64_t fault_threshold = get_progress_bytes() + checkpoints_[1].get_total_size() / 3;
-    std::jthread writers([&] { record_.failure_checkpoint = save_checkpoint(1, "Saving a checkpoint"); });
-    if (!run_.wait_until([&] { return get_progress_bytes() >= fault_threshold; }, kForever)) return;
+    const uint64_t fault_threshold = transferred_bytes_ + checkpoints_[1].get_total_size() / 3;
+    std::jthread writers([&] { record_.failure_checkpoint = save(checkpoints_[1], "Saving a checkpoint"); });
+    if (!run_.wait_until([&] { return transferred_bytes_ >= fault_threshold; }, kForever)) return;
     record_.grace.begin = run_.get_seconds();
     if (scratch_) {
       run_.record(inject_fault(select_server(0)));
@@ -407,9 +372,9 @@ class RideThrough {
     });
     // The checkpoint starts once the rebuild is at full speed.
     if (group_.is_leader()) pause(grace_end + record_.healthy_checkpoint.get_duration() - run_.get_seconds());
-    record_.rebuild_checkpoint = save_checkpoint(2, "Saving a checkpoint during the rebuild");
+    record_.rebuild_checkpoint = save(checkpoints_[2], "Saving a checkpoint during the rebuild");
     run_.record(delete_tree(mounts_[0] / checkpoints_[1].directory));
-    record_.rebuild_restore = restore_checkpoint(2);
+    record_.rebuild_restore = verify(checkpoints_[2], "Restoring it");
     if (!group_.is_leader()) return;
     if (!run_.wait_until([&] { return find_recovery_time().has_value(); },
                          grace_end + to_seconds(options_.recovery_timeout))) {
@@ -484,7 +449,6 @@ class RideThrough {
   RideThroughRecord record_;
   std::atomic<uint64_t> transferred_bytes_ = 0;
   std::unique_ptr<ScratchCluster> scratch_;
-  std::unique_ptr<LibraryWriters> library_writers_;
   MountList mounts_;
   std::optional<StatusMonitor> monitor_;
   std::shared_future<double> recovery_time_;

@@ -51,12 +51,10 @@ struct RideThroughOptions {
 
   // For a file system that is already running, which `shape` then describes.
   std::vector<std::string> mounts;
-  std::string fault_command;          // Fails one server.
-  std::string recovery_command;       // Returns at full redundancy.
-  std::string config_path;            // Replaces `recovery_command` for a dcfs cluster.
-  bool is_fault_external = false;     // Replaces `fault_command`: the run waits for the operator to fail servers.
-  std::string start_file;             // The readers wait until it exists.
-  uint32_t writer_process_count = 0;  // Unless 0, checkpoints use this many libdcfs processes instead of the mounts.
+  std::string fault_command;       // Fails one server.
+  std::string recovery_command;    // Returns at full redundancy.
+  std::string config_path;         // Replaces `recovery_command` for a dcfs cluster.
+  bool is_fault_external = false;  // Replaces `fault_command`: the run waits for the operator to fail servers.
   // The load is shared by this many processes with the same options. The one with index 0 reports.
   uint32_t client_count = 1;
   uint32_t client_index = 0;

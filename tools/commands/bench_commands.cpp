@@ -93,15 +93,6 @@ void add_ride_through_command(CLI::App& parent) {
   command.add_flag("--external-fault", options->is_fault_external, "Wait for servers to be failed by other means")
       ->needs("--config")
       ->excludes("--fault-command");
-  command
-      .add_option("--start-file", options->start_file,
-                  "Start the readers once this file exists on the machine of client 0")
-      ->needs("--mounts");
-  command
-      .add_option("--writer-processes", options->writer_process_count,
-                  "Save and restore each client's part of a checkpoint with this many libdcfs processes")
-      ->check(CLI::Range(1, 16384))
-      ->needs("--config");
   command.add_option("--client-count", options->client_count, "Processes, on any machines, that share the load")
       ->check(CLI::Range(1, 4096))
       ->needs("--config");

@@ -95,21 +95,17 @@ def test_ride_through_benchmark_restores_redundancy(base_port):
     assert len(report["destroyed_servers"]) == 2
 
 
-@pytest.mark.parametrize("writer_flags", [[], ["--writer-processes", 3]], ids=["mounts", "library"])
-def test_ride_through_benchmark_joins_clients_and_waits_for_external_faults(prepare_cluster, tmp_path, writer_flags):
+def test_ride_through_benchmark_joins_clients_and_waits_for_external_faults(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--set", "rebuild.grace_period=3s", "--drive-bandwidth", "16MiB", servers=14)
     command = [DCFS, "bench", "ride-through", "--config", cluster.config, "--external-fault", "--client-count", 2]
     command += ["--mounts", f"{cluster.mount()},{cluster.mount()}", "--servers", 14, "--drive-bandwidth", "16MiB"]
     command += ["--bytes-per-server", "32MiB", "--writers", 2, "--grace-period", "3s", "--healthy-duration", "1s"]
-    command += ["--start-file", tmp_path / "start", *writer_flags]
     command += ["--recovery-timeout", "2min", "--json", "--client-index"]
     options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     leader, follower = (subprocess.Popen([*map(str, command), str(index)], **options) for index in range(2))
     for line in leader.stderr:
-        if "Waiting for the file" in line:
-            (tmp_path / "start").touch()
-        elif "Waiting for a server to fail" in line:
+        if "Waiting for a server to fail" in line:
             cluster.destroy_servers(5)
         elif "more servers to fail" in line:
             cluster.destroy_servers(6, 7)
