@@ -63,10 +63,32 @@ a timeout now waits only for one failover. Shortening every call after 25 s of s
 | Twelve crashes of all servers, for 2 to 9 s | No mount was fenced |
 | `LostGroupTest` with 59 further seeds | Every `fsck` was clean |
 
+## A loss at high read load
+
+This is E32, with the workload of its test: random reads of 128 KiB at a fixed rate, from 24 drives of 2 MiB/s, for 25 s after one server is killed.
+The rebuild has not started by then. One read in 24 is degraded. At 75% load, the survivors then need 0.75 x (23 + 4.5) / 23 = 90% of their bandwidth with
+Clay's repair, and 0.75 x (23 + 8) / 23 = 101% with a full decode. The longest read took 6.2 s before the changes above, and 4.3, 5.1, 5.5 and 9.5 s after them.
+
+Release 0.4.0 was compared with a model, which replays the same requests on ideal FIFO drives, with the placement from `dcfs locate` and no hedges.
+The measured load counts the bytes that the servers sent. Every read was verified. The machine had 32 shared cores.
+
+| | 75% load, six runs | 70% load, three runs |
+| --- | --- | --- |
+| The survivors' mean load, model | 89.1 to 91.3% | 83.2 to 83.8% |
+| The same, measured | 89.6 to 91.8% | 83.6 to 84.4% |
+| The busiest drive's load, model | 99 to 105% | 92 to 97% |
+| Longest read, model | 1.2 to 1.8 s | 1.1 to 1.3 s |
+| The same, measured | 2.3 to 3.3 s | 1.9 to 2.3 s |
+
+At 75%, three of the six runs exceeded the test's bound, which is 2 s above the longest healthy read.
+
+- Hedges and retries add under 1% to the bytes.
+- The file's pieces and the reads are spread unevenly, so the busiest drive is saturated. A repair needs all nine other pieces, so it cannot omit that drive.
+- The longest read takes 0.5 to 2.0 s more than in the model. That is not diagnosed. Suspects are reads of checksum blocks, which the sent bytes
+  omit, and reroutes that move load to another drive near saturation.
+
 ## Open
 
-- One of 24 servers lost at 75% read load: the longest read took 4.3, 5.1, 5.5 and 9.5 s, and 6.2 s before these changes. The goal is 5 s.
-  With 8 sources per degraded read, the survivors' load would be 0.75 x 31 / 23 = 101%, so small differences probably decide it.
 - With two leaders' links at 256 KiB/s, six of 4,585 calls exceeded P3, at up to 9 s. Five ended in the first 11 s. Not diagnosed.
 - A reader beside 128 writers had 2.3, 1.35 and 1.07 times the p99 of another mount (10 reserved cores). In the worst run, its eight slowest
   reads were in the writers' first second, while the mount filled its memory.
