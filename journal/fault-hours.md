@@ -86,6 +86,27 @@ Five times in the first run, only two of four running domains accepted writes. E
 running ones among them counted as full. Their next heartbeat ended that within 0.5 s. This explains the shard's message, but not 17 s. The stored data reached 88% of the
 halved budget, so I guessed at a wait for space. The smaller drives were meant to provoke that, and did not. The cause remains unknown.
 
+## Five servers on 0.4.0
+
+The same run (two drives of 1.5 GiB in a tmpfs, seed 302) was started once on 0af063c, at `nice -n -10`. The load average was 30 on 32 cores, and at most 62.
+It **failed**, with one violation in 3,589,237 calls and 655 faults: a read of a closed file took 2.66 s, against a limit of 2.5 s.
+No answer was wrong, and the last `fsck` was clean. The longest write took 4.85 s, so the stall of 17 s did not recur.
+
+| Seconds from the start of the read | Event |
+| --- | --- |
+| -10.1 | Server 0 leads the shard, after a restart of all servers |
+| -3.8 | Server 4 restarts, with a corrupt store of the manager's group |
+| About 0 to 0.9 | Server 0 is stopped for the truncation of a drive, and restarts |
+| 2.5 | Server 4 leads the next term |
+
+So the read waited for the election. The term rose by only one, which excludes a split vote. Why it took so long is unknown.
+
+The logs show two more things, which were not examined:
+
+- Each server warned 938 to 1,364 times that it `erases an extent of stripe N, which was already released`. By the code's comment, only a damaged file or a failed store causes that.
+  The seven warnings that I read followed a restart after `corrupt_raft_files`.
+- A drive was refused as holding foreign data, and not formatted again, after `corrupt_drive` and then `truncate_drive` on its server.
+
 ## Latency with two failed leaders
 
 `test_latency.py`, one run each on a heavily loaded host. Seconds beyond the healthy median:

@@ -148,3 +148,25 @@ writes, so unsynced writes were lost and `fsync` failed. [Writes now outlast tha
 
 In seed 96 an append waited 5.58 s for another client's commit. That client had been cut off from the drives, so most pieces of its stripe took 6.3 s, and the one on a slow drive
 would have been late only after 25 s. Now a later stripe that is at least as large and completes promptly resets that latency.
+
+## Sweeps of release 0.4.0
+
+All ran on `0af063c`. No run reported a loss of synced data or wrong data, but only the first three failures of a seed are printed.
+
+| Simulation | Seeds | Failed |
+| --- | --- | --- |
+| The two of `RandomRecoveryTest` | 2,000 each, from 900,001 | None |
+| Faults | 2,000 from 910,001 | 910162, 910439, 911071, 911130 |
+| Faults, with `--servers 6 --faults "full cluster"` | 1 to 100 | 72 |
+
+None of these is fixed or has a test of its own. The first two seeds below are from an earlier sweep of the same code.
+
+| Seed | Failure | What is known |
+| --- | --- | --- |
+| 500058 | A lookup of 6.65 s, against 6.5 s | A writer crashed, and its shard's leader 0.49 s later. A second writer of the file crashed 0.05 s before the first one's lease was revoked, and the next leader stopped 0.61 s after that. A leader logs a late session only after 0.75 s, so each new leader waited a whole term. |
+| 500368 | A read of 4.24 s, against 2.5 s | After a power cut, its shard had no leader for 10.7 s, while one server's disks needed 3.45 s for each request. That fits [the election's wait](starved-voter.md) for a voter that is starting. |
+| 910439 | A write of 6.75 s, against 5.5 s | Three other clients were paused, one of them twice. Not traced. |
+| 911071 | `fsync` gave `EIO`, because the shard had revoked the write leases | Not traced |
+| 910162, 911130, 72 | `ENOSPC` outside the period in which the cluster is filled. In 911130 also a write of 11.4 s. | In 910162 and 72, a client crashed while the cluster was being filled, so deleted files may have been kept for it. Not traced. |
+
+Seed 15 with six servers and "full cluster" exceeded a latency limit on `131d630`. It passes on `0af063c`, which proves no fix, because the timing differs.
