@@ -72,7 +72,7 @@ Two tests of mounts on files failed at first, because the `unshare` of a concurr
 
 ## What Linux hides
 
-From the sources of 6.1 and 6.12. Only the model that wrote the change has checked this.
+From the sources of 6.1 and 6.12. A non-author (a model) has confirmed the callers of `mnt_ns_tree_add` and the last point in 6.12. The rest has had no second check.
 
 - `ns_ioctl` (fs/nsfs.c) of 6.1 has no request that leads to another mount namespace. `setns` needs a descriptor of the namespace or of one of its processes.
 - In 6.12, `__lookup_next_mnt_ns` (fs/namespace.c) silently skips each namespace in which the caller lacks `CAP_SYS_ADMIN`. `mntns_install` needs that and `CAP_SYS_CHROOT`, and moves the root to the topmost mount on `/`.
