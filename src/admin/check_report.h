@@ -38,7 +38,8 @@ struct CheckReport {
   uint64_t corrected_usage_count = 0;  // Records of a volume and a user that differed from the sum over the inodes.
   bool is_metadata_fully_replicated = false;
   std::vector<AffectedFile> affected_files;
-  std::vector<std::string> errors;  // Parts that could not be checked.
+  std::vector<std::string> name_repairs;  // Lines for the operator.
+  std::vector<std::string> errors;        // Parts that could not be checked.
   // Set if a recovery had turned garbage collection off: success if it is on again, or else why not.
   std::optional<Status> recovery_status;
 };

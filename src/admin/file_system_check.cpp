@@ -7,6 +7,7 @@
 
 #include "admin/bootstrap.h"
 #include "admin/journal_check.h"
+#include "admin/recovery/namespace_repair.h"
 #include "admin/recovery/recovery_check.h"
 #include "admin/replica_check.h"
 #include "admin/stripe_scan.h"
@@ -35,11 +36,12 @@ class Checker {
         scan_(cluster, options, std::bind_front(&Checker::record_finding, this)),
         report_{.is_quick = options.is_quick} {}
 
-  Task<CheckReport> run(bool should_find_paths) {
+  // Only the last pass of a command checks and finds names.
+  Task<CheckReport> run(bool is_last_pass) {
     const uint64_t recovery_term = recovery::find_unchecked_recovery(cluster_.get_map());
     record_error(scan_.load_state());
-    if (report_.errors.empty()) co_await check_cluster();
-    if (should_find_paths) co_await name_affected_files();
+    if (report_.errors.empty()) co_await check_cluster(/*should_check_names=*/is_last_pass);
+    if (is_last_pass) co_await name_affected_files();
     const auto status = co_await get_cluster_status(cluster_, timeouts::kLongCallTimeout);
     record_error(status.get_status());
     report_.is_metadata_fully_replicated = status.is_ok() && status->is_metadata_fully_replicated();
@@ -48,14 +50,16 @@ class Checker {
   }
 
  private:
-  Task<> check_cluster() {
+  Task<> check_cluster(bool should_check_names) {
     for (const Status& error : co_await verify_journals(cluster_)) record_error(error);
     TaskScope metadata_checks;
     std::vector<Task<Status>> starts;
     starts.reserve(cluster_.get_map().get_shard_count());
     for (ShardId shard = 0; shard < cluster_.get_map().get_shard_count(); ++shard)
       starts.push_back(start_shard(shard, metadata_checks));
-    for (const Status& status : co_await when_all(std::move(starts))) record_error(status);
+    const std::vector<Status> start_statuses = co_await when_all(std::move(starts));
+    for (const Status& status : start_statuses) record_error(status);
+    if (should_check_names && std::ranges::all_of(start_statuses, &Status::is_ok)) metadata_checks.spawn(check_names());
     for (const Status& error : co_await scan_.check_ranges()) record_error(error);
     co_await metadata_checks.join();
     report_.stripe_count += scan_.get_totals().stripe_count();
@@ -71,6 +75,12 @@ class Checker {
 
   void record_error(const Status& status) {
     if (!status.is_ok()) report_.errors.push_back(status.get_message());
+  }
+
+  Task<> check_names() {
+    const Status status = co_await recovery::check_namespace(
+        cluster_, [this](const std::string& line) { report_.name_repairs.push_back(line); });
+    record_error(status.add_context("the reachability of the inodes"));
   }
 
   // The recount comes first, because it releases the stripes that have no inode.
@@ -196,13 +206,13 @@ Task<CheckReport> check_file_system(ClusterClient& cluster, FileSystem& file_sys
     quick_options.is_quick = true;
     quick_options.state_path.clear();
     Checker quick_checker(cluster, file_system, quick_options);
-    const CheckReport quick_report = co_await quick_checker.run(/*should_find_paths=*/false);
+    const CheckReport quick_report = co_await quick_checker.run(/*is_last_pass=*/false);
     has_ended_recovery = !quick_report.is_garbage_collection_off();
     if (has_ended_recovery && options.report_recovery_end) options.report_recovery_end();
     if (has_ended_recovery) co_await wait_for_current_map(cluster);
   }
   Checker checker(cluster, file_system, options);
-  CheckReport report = co_await checker.run(/*should_find_paths=*/true);
+  CheckReport report = co_await checker.run(/*is_last_pass=*/true);
   if (has_ended_recovery && !report.recovery_status) report.recovery_status = Status();
   if (std::error_code error; report.errors.empty() && !options.state_path.empty() &&
                              !std::filesystem::remove(options.state_path, error) && error) {

@@ -61,6 +61,7 @@ void print_json_report(const CheckReport& report) {
                                        {"unreachable", report.unreachable_piece_count}}},
                                      {"metadata", {{"fully_replicated", report.is_metadata_fully_replicated}}},
                                      {"corrected_usage_records", report.corrected_usage_count},
+                                     {"name_repairs", report.name_repairs},
                                      {"garbage_collection", report.is_garbage_collection_off() ? "off" : "on"},
                                      {"affected_files", files},
                                      {"errors", report.errors}});
@@ -96,6 +97,7 @@ void print_text_report(const CheckReport& report) {
   if (report.corrected_usage_count > 0) {
     fmt::print("Corrected the usage of {} pairs of a volume and a user\n", report.corrected_usage_count);
   }
+  for (const std::string& line : report.name_repairs) fmt::print("{}\n", line);
   for (const std::string& error : report.errors) fmt::print("Not checked: {}\n", error);
   if (report.is_garbage_collection_off()) {
     fmt::print("Garbage collection stays off: {}\n", report.recovery_status->get_message());
@@ -132,7 +134,10 @@ Status run_fsck(const std::filesystem::path& config_path, const FsckArguments& a
       return purge_unlinked_files(client->get_cluster(), report);
     }));
     if (!arguments.is_json) fmt::print("Purged    {} unavailable files without a link\n", purged_count);
-    if (purged_count > 0) report = client->get_loop().run_task(run_check);
+    if (purged_count > 0) {
+      const CheckReport first = std::exchange(report, client->get_loop().run_task(run_check));
+      report.name_repairs.insert(report.name_repairs.begin(), first.name_repairs.begin(), first.name_repairs.end());
+    }
   }
   (arguments.is_json ? print_json_report : print_text_report)(report);
   if (report.is_clean()) return {};

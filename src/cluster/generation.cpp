@@ -15,10 +15,15 @@ uint64_t get_last_recovery_term(const ClusterMap& map) {
   return first_term;
 }
 
-bool is_garbage_collection_off(const ClusterMap& map) {
+bool has_unchecked_recovery(const ClusterMap& map) {
   return !map.get_unpublished_first_terms().empty() ||
-         std::ranges::any_of(map.get_raft_groups().get_records(), [](const auto& entry) {
-           return entry.second.awaits_check() || !entry.second.diverged_server_ids().empty();
+         std::ranges::any_of(map.get_raft_groups().get_records(),
+                             [](const auto& entry) { return entry.second.awaits_check(); });
+}
+
+bool is_garbage_collection_off(const ClusterMap& map) {
+  return has_unchecked_recovery(map) || std::ranges::any_of(map.get_raft_groups().get_records(), [](const auto& entry) {
+           return !entry.second.diverged_server_ids().empty();
          });
 }
 

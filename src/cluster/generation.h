@@ -15,6 +15,8 @@ constexpr uint64_t get_first_term(uint64_t term) { return term - term % kTermsPe
 bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term);
 // Returns the highest first term of the generations that `map` has published, or 0 if there was no recovery.
 uint64_t get_last_recovery_term(const ClusterMap& map);
+// True from a recovery until fsck has run.
+bool has_unchecked_recovery(const ClusterMap& map);
 // True from a recovery until fsck has run. No server deletes a piece meanwhile.
 bool is_garbage_collection_off(const ClusterMap& map);
 // Returns "the manager" or "metadata shard N".

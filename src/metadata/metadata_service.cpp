@@ -186,7 +186,7 @@ class MetadataService::Dispatcher {
                      AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock>();
     add_methods<GetShardStatistics>(Role::kClient);
     add_team_methods<ListVolumes, GetShardUsage, SummarizeTrees, ListTrash, PurgeTrashEntry>();
-    add_methods<CreateVolume, UpdateVolume, DeleteVolume>(Role::kAdministrator);
+    add_methods<CreateVolume, UpdateVolume, DeleteVolume, RestartTrashRetention>(Role::kAdministrator);
     add_methods<SetQuotaShares, PurgeDirectory>(Role::kServer);
     add_methods<ListStripes, ListDanglingExtents, RecountShard, RepairNamespace, EndNamespaceRepair, PurgeUnlinkedInode,
                 ProtectBackup, ReleaseBackupPins>(Role::kAdministrator);

@@ -47,7 +47,7 @@ class RequestSender {
                   PrepareTransaction, FinishTransaction, GetTransactionState, WritePiece, ReadPiece, VerifyPieces,
                   DeleteStripes, StartGroupTasks, PrepareRebuild, InventorySlots, StoreRebuiltPiece, CopyExtents,
                   CreateVolume, UpdateVolume, DeleteVolume, ListVolumes, GetShardUsage, SetQuotaShares, SummarizeTrees,
-                  ListTrash, PurgeTrashEntry, PurgeDirectory>();
+                  ListTrash, PurgeTrashEntry, PurgeDirectory, RestartTrashRetention>();
     }
     cluster_.get_simulator().run_for(2s);
   }

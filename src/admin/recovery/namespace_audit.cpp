@@ -5,7 +5,6 @@
 
 #include <algorithm>
 
-#include "admin/recovery/namespace_snapshot.h"
 #include "cluster/trash.h"
 #include "common/inode_number.h"
 
@@ -40,6 +39,7 @@ class NamespaceAuditor {
     DCFS_CO_RETURN_IF_ERROR(co_await snapshot_.visit_inodes(std::bind_front(&NamespaceAuditor::check_inode, this)));
     for (auto& [id, directory] : directories_) choose_link(directory);
     break_cycles();
+    detach_from_trash();
     for (const auto& [id, directory] : directories_) check_directory(id, directory);
     if (std::ranges::count(is_target_found_, false) > 0) {
       DCFS_CO_RETURN_IF_ERROR(co_await snapshot_.visit_entries(std::bind_front(&NamespaceAuditor::check_entry, this)));
@@ -52,11 +52,14 @@ class NamespaceAuditor {
     InodeId parent = 0;  // As its inode has it, or 0 if it has no inode.
     VolumeId volume_id = 0;
     std::vector<Link> links;
+    std::string own_name;  // In `parent`, as its inode has it. Only if no link is in `parent`.
     const Link* kept_link = nullptr;
     InodeId walk_start = 0;  // Of the first search for a cycle that reached it.
+    bool has_left_trash = false;
   };
 
   void add_entry(const Link& link, const proto::EntryRecord& entry) {
+    if (link.directory == kTrashInode && S_ISDIR(entry.file_type())) trash_entries_[link.name] = entry;
     if (S_ISDIR(entry.file_type())) {
       directories_[entry.inode_id()].links.push_back(link);
     } else {
@@ -64,11 +67,16 @@ class NamespaceAuditor {
     }
   }
 
-  void check_inode(const proto::Attributes& attributes) {
+  void check_inode(const proto::Attributes& attributes, const proto::LinkRecord& own_link) {
     const InodeId id = attributes.inode_id();
     if (S_ISDIR(attributes.mode())) {
-      directories_[id].parent = attributes.parent_id();
-      directories_[id].volume_id = attributes.volume_id();
+      Directory& directory = directories_[id];
+      directory.parent = attributes.parent_id();
+      directory.volume_id = attributes.volume_id();
+      if (own_link.directory_id() == directory.parent &&
+          std::ranges::count(directory.links, directory.parent, &Link::directory) == 0) {
+        directory.own_name = own_link.name();
+      }
       return;
     }
     const auto targets = std::ranges::equal_range(file_targets_, id);
@@ -94,11 +102,18 @@ class NamespaceAuditor {
 
   bool is_recovered(const Link& link) const { return recovered_shards_.contains(get_owner_shard(link.directory)); }
 
+  // The repairs of releases 0.4.0 and 0.4.1 dropped the record, without which no command finds a trash entry.
+  bool lacks_trash_record(const Link& link) const {
+    return link.directory == kTrashInode && !trash_entries_.at(link.name).has_trash();
+  }
+
   void choose_link(Directory& directory) const {
     if (directory.parent == 0 || directory.links.empty()) return;
-    directory.kept_link = &*std::ranges::min_element(directory.links, {}, [&](const Link& link) {
-      return std::pair(is_recovered(link), link.directory != directory.parent);
+    const Link& link = *std::ranges::min_element(directory.links, {}, [&](const Link& candidate) {
+      return std::tuple(lacks_trash_record(candidate), is_recovered(candidate),
+                        candidate.directory != directory.parent);
     });
+    if (!lacks_trash_record(link)) directory.kept_link = &link;
   }
 
   Directory* find_parent(const Directory& directory) {
@@ -121,17 +136,49 @@ class NamespaceAuditor {
     }
   }
 
+  bool is_in_trash(const Directory& start) {
+    for (const Directory* directory = &start; directory != nullptr; directory = find_parent(*directory)) {
+      if (directory->kept_link != nullptr && directory->kept_link->directory == kTrashInode) return true;
+    }
+    return false;
+  }
+
+  // A rolled-back link must not return a directory to the trash, where it would expire.
+  void detach_from_trash() {
+    for (auto& [id, directory] : directories_) {
+      const Link* kept = directory.kept_link;
+      directory.has_left_trash =
+          kept != nullptr && kept->directory != directory.parent && is_recovered(*kept) && is_in_trash(directory);
+    }
+    for (auto& [id, directory] : directories_) {
+      if (directory.has_left_trash) directory.kept_link = nullptr;
+    }
+  }
+
   void check_directory(InodeId id, const Directory& directory) {
     const Link* kept = directory.kept_link;
+    Repair repair{{}, make_entry(id, S_IFDIR), "a directory had no name", directory.volume_id};
     for (const Link& link : directory.links) {
       if (&link == kept) continue;
-      remove_link(link, id, directory.parent == 0 ? "its directory does not exist" : "its directory has moved");
+      if (kept == nullptr && directory.parent != 0 && lacks_trash_record(link)) {
+        repair.steps.push_back(make_entry_step(link.directory, link.name, id, std::nullopt));
+        repair.description = fmt::format("no command could reach {:?}", get_path(link));
+      } else {
+        remove_link(link, id, directory.parent == 0 ? "its directory does not exist" : "its directory has moved");
+      }
     }
     if (directory.parent == 0 || id == kRootInode || id == kTrashInode) return;
-    const proto::EntryRecord entry = make_entry(id, S_IFDIR);
     if (kept == nullptr) {
-      repairs_.push_back({{}, entry, "a directory had no name", directory.volume_id});
+      // Another command may have given it a name since the snapshot.
+      repair.steps.emplace_back().set_inode_id(id);
+      repair.steps.back().set_expected_parent_id(directory.parent);
+      if (directory.has_left_trash && !directory.own_name.empty() && directory.parent != kTrashInode) {
+        repair.former_link = {directory.parent, directory.own_name};
+      }
+      repairs_.push_back(std::move(repair));
     } else if (kept->directory != directory.parent) {
+      const proto::EntryRecord& entry =
+          kept->directory == kTrashInode ? trash_entries_.at(kept->name) : repair.lost_entry;
       repairs_.push_back(
           {{make_entry_step(kept->directory, kept->name, id, entry), make_parent_step(id, kept->directory)},
            {},
@@ -162,6 +209,7 @@ class NamespaceAuditor {
   std::vector<InodeId> file_targets_;  // Of every entry that is not a directory.
   std::vector<bool> is_target_found_;
   std::map<InodeId, Directory> directories_;
+  std::map<std::string, proto::EntryRecord> trash_entries_;  // Those of directories, by name.
   std::vector<Repair> repairs_;
 };
 

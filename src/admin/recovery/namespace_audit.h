@@ -3,7 +3,7 @@
 #include <set>
 #include <span>
 
-#include "admin/recovery/remote_export.h"
+#include "admin/recovery/namespace_snapshot.h"
 
 namespace dcfs::recovery {
 
@@ -14,14 +14,16 @@ struct Repair {
   proto::EntryRecord lost_entry;
   std::string description;
   VolumeId volume_id = 0;  // Of the inode of `lost_entry`.
+  Link former_link;        // Unless its directory is 0, it replaces the name in lost+found if it is free.
 };
 
 // Returns the shards that await a repair. `shards` has the export of each shard.
 Task<Result<std::set<ShardId>>> list_unrepaired_shards(std::span<const RemoteExport> shards);
 
 // Finds where the shards disagree: entries without an inode, inodes without an entry, wrong link counts, directories
-// with two names, and cycles. Transactions that are decided count as finished. Where there is a choice, a shard outside
-// `recovered_shards` is right. It needs 8 bytes of memory for each file, and the names of all directories.
+// with two names, cycles, and trash entries without a record. Transactions that are decided count as finished. Where
+// there is a choice, a shard outside `recovered_shards` is right. It needs 8 bytes of memory for each file, and the
+// names of all directories.
 Task<Result<std::vector<Repair>>> audit_namespace(std::span<const RemoteExport> shards,
                                                   std::set<ShardId> recovered_shards);
 

@@ -5,7 +5,8 @@
 #include <algorithm>
 
 #include "admin/recovery/namespace_audit.h"
-#include "cluster/volumes.h"
+#include "cluster/generation.h"
+#include "cluster/trash.h"
 #include "common/inode_number.h"
 #include "common/timeouts.h"
 
@@ -14,6 +15,9 @@ namespace {
 
 constexpr int kMaxRoundCount = 8;
 constexpr size_t kConcurrentRepairCount = 32;
+
+// A recovery audits only while a shard awaits its repair, and fsck only while none does.
+enum class Caller : uint8_t { kRecovery, kFsck };
 
 struct Findings {
   std::set<ShardId> unrepaired_shards;
@@ -35,19 +39,22 @@ Task<Result<typename Method::Response>> call_shard(ClusterClient& cluster, Shard
   co_return response;
 }
 
-Task<Result<Findings>> audit_shards(std::span<const RemoteExport> shards) {
+Task<Result<Findings>> audit_shards(std::span<const RemoteExport> shards, Caller caller) {
   Findings findings;
   DCFS_CO_ASSIGN_OR_RETURN(findings.unrepaired_shards, co_await list_unrepaired_shards(shards));
-  if (findings.unrepaired_shards.empty() || shards.size() == 1) co_return findings;
+  if (caller == Caller::kRecovery && (findings.unrepaired_shards.empty() || shards.size() == 1)) co_return findings;
+  if (caller == Caller::kFsck && !findings.unrepaired_shards.empty()) {
+    co_return Status(ErrorCode::kUnavailable, describe_unfinished_recovery(*findings.unrepaired_shards.begin()));
+  }
   DCFS_CO_ASSIGN_OR_RETURN(findings.repairs, co_await audit_namespace(shards, findings.unrepaired_shards));
   co_return findings;
 }
 
-Task<Result<Findings>> audit_cluster(ClusterClient& cluster) {
+Task<Result<Findings>> audit_cluster(ClusterClient& cluster, Caller caller) {
   DCFS_CO_ASSIGN_OR_RETURN(const std::vector<RemoteExport> exports, co_await open_consistent_exports(cluster));
   TaskScope renewals;
   renewals.spawn(keep_exports_open(exports));
-  Result<Findings> findings = co_await audit_shards(std::span(exports).subspan(1));
+  Result<Findings> findings = co_await audit_shards(std::span(exports).subspan(1), caller);
   co_await close_exports(exports);
   co_return findings;
 }
@@ -118,13 +125,32 @@ Task<Status> link_to_lost_and_found(ClusterClient& cluster, const LostAndFound& 
   co_return Status();
 }
 
+Task<Status> apply_steps(ClusterClient& cluster, const std::vector<proto::NamespaceStep>& steps) {
+  proto::RepairNamespace::Request request;
+  request.mutable_steps()->Assign(steps.begin(), steps.end());
+  const ShardId shard = get_owner_shard(steps.front().inode_id());
+  co_return (co_await call_shard<proto::RepairNamespace>(cluster, shard, std::move(request))).get_status();
+}
+
 Task<Status> apply_repair(ClusterClient& cluster, const LostAndFound& directory, Repair& repair) {
   if (repair.lost_entry.inode_id() != 0)
     DCFS_CO_RETURN_IF_ERROR(co_await link_to_lost_and_found(cluster, directory, repair));
-  proto::RepairNamespace::Request request;
-  request.mutable_steps()->Assign(repair.steps.begin(), repair.steps.end());
-  const ShardId shard = get_owner_shard(repair.steps.front().inode_id());
-  co_return (co_await call_shard<proto::RepairNamespace>(cluster, shard, std::move(request))).get_status();
+  co_return co_await apply_steps(cluster, repair.steps);
+}
+
+// Returns false if the former name is taken, or its directory does not exist.
+Task<Result<bool>> restore_former_link(ClusterClient& cluster, Repair repair, const Reporter& report) {
+  const Link& link = repair.former_link;
+  if (link.directory == 0) co_return false;
+  repair.steps.insert(repair.steps.begin(), make_entry_step(link.directory, link.name, 0, repair.lost_entry));
+  const Status status = co_await apply_steps(cluster, repair.steps);
+  const ErrorCode code = status.get_code();
+  if (code == ErrorCode::kStaleVersion || code == ErrorCode::kStaleInode || code == ErrorCode::kNotFound)
+    co_return false;
+  DCFS_CO_RETURN_IF_ERROR(status);
+  report(
+      fmt::format("  created {:?} in directory {}: it had left the trash", link.name, to_inode_number(link.directory)));
+  co_return true;
 }
 
 // A repair that fails is found again by the next audit, unless a client has made it unnecessary.
@@ -155,7 +181,14 @@ Task<Status> apply_round(ClusterClient& cluster, std::vector<Repair> repairs, co
   Status failure;
   co_await apply_repairs(cluster, LostAndFound(), {repairs.begin(), lost_inodes.begin()}, report, failure);
   std::map<VolumeId, std::vector<Repair>> repairs_by_volume;
-  for (Repair& repair : lost_inodes) repairs_by_volume[repair.volume_id].push_back(std::move(repair));
+  for (Repair& repair : lost_inodes) {
+    const Result<bool> is_restored = co_await restore_former_link(cluster, repair, report);
+    if (!is_restored.is_ok()) {
+      failure = is_restored.get_status();
+    } else if (!*is_restored) {
+      repairs_by_volume[repair.volume_id].push_back(std::move(repair));
+    }
+  }
   for (auto& [volume_id, volume_repairs] : repairs_by_volume) {
     DCFS_CO_ASSIGN_OR_RETURN(const LostAndFound directory, co_await find_lost_and_found(cluster, volume_id));
     co_await apply_repairs(cluster, directory, volume_repairs, report, failure);
@@ -163,23 +196,51 @@ Task<Status> apply_round(ClusterClient& cluster, std::vector<Repair> repairs, co
   co_return failure;
 }
 
-}  // namespace
-
-Task<Result<bool>> repair_namespace(ClusterClient& cluster, Reporter report) {
+// Returns the shards that await the end of their repair.
+Task<Result<std::set<ShardId>>> apply_rounds(ClusterClient& cluster, Caller caller, const Reporter& report) {
   Status failure;
   for (int round = 0; round < kMaxRoundCount; ++round) {
-    DCFS_CO_ASSIGN_OR_RETURN(Findings findings, co_await audit_cluster(cluster));
-    if (findings.repairs.empty()) {
-      for (const ShardId shard : findings.unrepaired_shards) {
-        DCFS_CO_RETURN_IF_ERROR(co_await call_shard<proto::EndNamespaceRepair>(cluster, shard, {}));
-      }
-      co_return !findings.unrepaired_shards.empty();
-    }
+    DCFS_CO_ASSIGN_OR_RETURN(Findings findings, co_await audit_cluster(cluster, caller));
+    if (findings.repairs.empty()) co_return std::move(findings.unrepaired_shards);
     report(fmt::format("Repairing {} differences between the shards:", findings.repairs.size()));
     failure = co_await apply_round(cluster, std::move(findings.repairs), report);
   }
   co_return make_error(ErrorCode::kUnavailable, "the shards still disagree after {} rounds of repairs: {}",
                        kMaxRoundCount, failure.to_string());
+}
+
+Task<Status> restart_trash_retention(ClusterClient& cluster, const Reporter& report) {
+  for (proto::RestartTrashRetention::Request request;;) {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto page,
+                             co_await call_shard<proto::RestartTrashRetention>(cluster, kRootShard, request));
+    if (page.entries().empty()) co_return Status();
+    if (request.after_name().empty()) {
+      report(
+          "These trash entries may have files that were in use, so their retention starts again. `dcfs trash restore "
+          "VOLUME ID` restores one:");
+    }
+    for (const auto& entry : page.entries()) {
+      report(fmt::format("  {} {} {:?}{}", entry.volume_name().empty() ? "/" : entry.volume_name(), entry.id(),
+                         entry.path(), entry.was_purging() ? ", whose purge was stopped" : ""));
+    }
+    request.set_after_name(page.last_name());
+  }
+}
+
+}  // namespace
+
+Task<Result<bool>> repair_namespace(ClusterClient& cluster, Reporter report) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto unrepaired_shards, co_await apply_rounds(cluster, Caller::kRecovery, report));
+  if (unrepaired_shards.empty()) co_return false;
+  DCFS_CO_RETURN_IF_ERROR(co_await restart_trash_retention(cluster, report));
+  for (const ShardId shard : unrepaired_shards) {
+    DCFS_CO_RETURN_IF_ERROR(co_await call_shard<proto::EndNamespaceRepair>(cluster, shard, {}));
+  }
+  co_return true;
+}
+
+Task<Status> check_namespace(ClusterClient& cluster, Reporter report) {
+  co_return (co_await apply_rounds(cluster, Caller::kFsck, report)).get_status();
 }
 
 }  // namespace dcfs::recovery

@@ -47,17 +47,19 @@ Task<Status> NamespaceSnapshot::visit_entries(EntryVisitor visitor) const {
 }
 
 Task<Status> NamespaceSnapshot::visit_inodes(InodeVisitor visitor) const {
-  for (const proto::Attributes& attributes : pending_inodes_) visitor(attributes);
+  for (const proto::Attributes& attributes : pending_inodes_) visitor(attributes, {});
   co_return co_await visit_table<proto::InodeRecord>(
       Table::kInodes, [&](ShardId, std::string_view, const proto::InodeRecord& inode) {
         proto::Attributes attributes = inode.attributes();
+        const proto::LinkRecord* link = &inode.link();
         const auto [begin, end] = pending_link_changes_.equal_range(attributes.inode_id());
         for (const auto& [id, change] : std::ranges::subrange(begin, end)) {
           if (change.new_parent_id() != 0) attributes.set_parent_id(change.new_parent_id());
+          if (change.has_new_link()) link = &change.new_link();
           const bool removes_directory = S_ISDIR(attributes.mode()) && change.link_delta() < 0;
           attributes.set_link_count(removes_directory ? 0 : attributes.link_count() + change.link_delta());
         }
-        if (attributes.link_count() > 0) visitor(attributes);
+        if (attributes.link_count() > 0) visitor(attributes, *link);
       });
 }
 

@@ -20,7 +20,8 @@ struct Link {
 class NamespaceSnapshot {
  public:
   using EntryVisitor = std::function<void(const Link&, const proto::EntryRecord&)>;
-  using InodeVisitor = std::function<void(const proto::Attributes&)>;
+  // The second argument is the inode's name from its creation or latest rename.
+  using InodeVisitor = std::function<void(const proto::Attributes&, const proto::LinkRecord&)>;
 
   explicit NamespaceSnapshot(std::span<const RemoteExport> shards) : shards_(shards) {}
 

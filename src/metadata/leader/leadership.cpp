@@ -23,13 +23,6 @@ void inherit_exposures(Session& session, uint64_t orphan_mark,
   for (const InodeId inode_id : inode_ids) session.exposures.emplace(inode_id, session.last_sent_mark);
 }
 
-void mirror_trash_entry(VolumeTable& volumes, const std::string& name, std::optional<std::string_view> value) {
-  volumes.trash_entries.erase(name);
-  const auto entry = parse_record<proto::EntryRecord>(value.value_or(""));
-  if (entry.has_trash()) volumes.trash_entries.emplace(name, entry);
-  volumes.trash_changed.notify_all();
-}
-
 void mirror_orphan(Leadership& leadership, InodeId inode_id, std::optional<std::string_view> value) {
   if (!value) {
     leadership.orphans.erase(inode_id);
@@ -68,6 +61,7 @@ Leadership::Leadership(Replica& replica, ClusterClient& cluster, const LateSessi
     scan_prefix(get_state(), make_key(table),
                 [&](std::string_view key, std::string_view value) { mirror_write(key, value); });
   }
+  volumes.trash.start_clock(read_shard_record(get_state()).retention_clock());
   scan_prefix(get_state(), make_key(Table::kEntries, kTrashInode),
               [&](std::string_view key, std::string_view value) { mirror_write(key, value); });
   // What the earlier leaders knew of open inodes is lost, unless they suspended the session. Their marks are below the
@@ -163,7 +157,8 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
       }
       break;
     case Table::kEntries:
-      if (id == kTrashInode) mirror_trash_entry(volumes, std::string(get_key_name(key)), value);
+      if (id != kTrashInode) break;
+      volumes.trash.set_entry(std::string(get_key_name(key)), parse_record<proto::EntryRecord>(value.value_or("")));
       break;
     case Table::kUsage:
       volumes.set_usage(parse_usage_key(key), parse_record<proto::Usage>(value.value_or("")));

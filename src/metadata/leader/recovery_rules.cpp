@@ -13,6 +13,7 @@ bool is_allowed_before_repair(const Command& command) {
     case Command::kFinishTransaction:
     case Command::kForgetTransaction:
     case Command::kEndRepair:
+    case Command::kAdvanceRetentionClock:
       return true;
     case Command::kChangeNamespace:
       return command.change_namespace().change().is_repair();

@@ -35,4 +35,10 @@ Status update_volume(Update& update, const proto::VolumeRecord& change) {
   return {};
 }
 
+void advance_retention_clock(Update& update, const proto::RetentionClock& clock) {
+  proto::RetentionClock& stored = *update.get_shard_record().mutable_retention_clock();
+  stored.set_time_ns(std::max(stored.time_ns(), clock.time_ns()));
+  stored.set_restart_time_ns(std::max(stored.restart_time_ns(), clock.restart_time_ns()));
+}
+
 }  // namespace dcfs::metadata

@@ -17,5 +17,6 @@ proto::Usage get_inode_usage(const proto::InodeRecord& inode);
 
 std::optional<proto::VolumeRecord> read_volume(const KeyValueReader& state, VolumeId volume_id);
 Status update_volume(Update& update, const proto::VolumeRecord& change);
+void advance_retention_clock(Update& update, const proto::RetentionClock& clock);
 
 }  // namespace dcfs::metadata

@@ -260,6 +260,7 @@ void start_maintenance(Leadership& leadership) {
   if (leadership.shard_id == kRootShard) {
     leadership.scope.spawn(leadership.quota_coordinator.refresh_periodically());
     leadership.scope.spawn(purge_trash(leadership));
+    leadership.scope.spawn(log_retention_clock(leadership));
   }
 }
 

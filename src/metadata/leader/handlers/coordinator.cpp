@@ -116,6 +116,7 @@ Task<Result<std::vector<Claim>>> prepare_changes(Leadership& leadership, Running
       DCFS_CO_RETURN_IF_ERROR(co_await transaction.prepare(shard_id, change, kPrepareTimeout));
     }
   }
+  if (plan.check_before_commit) DCFS_CO_RETURN_IF_ERROR(co_await plan.check_before_commit());
   co_return claims;
 }
 

@@ -73,7 +73,8 @@ Task<Result<proto::Outcome>> link_inode(Leadership& leadership, const proto::Lin
   DCFS_CO_ASSIGN_OR_RETURN(const auto parent,
                            co_await inspect_free_name(leadership, request.directory_id(), request.name()));
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes target, co_await read_link_target(leadership, request.inode_id()));
-  DCFS_CO_RETURN_IF_ERROR(check_same_volume(target.volume_id(), parent.attributes().volume_id()));
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await check_same_volume(leadership, request.header(), target.volume_id(), parent.attributes().volume_id()));
   NamespacePlan plan;
   plan.add_set_entry(request.directory_id(), request.name(), 0, make_entry(request.inode_id(), target.mode()));
   plan.add_change_links(request.inode_id(), 1);

@@ -68,10 +68,12 @@ Response<proto::GetShardUsage> handle_request(Leadership& leadership, const prot
 Response<proto::SetQuotaShares> handle_request(Leadership& leadership, const proto::SetQuotaShares::Request& request);
 Response<proto::SummarizeTrees> handle_request(Leadership& leadership, const proto::SummarizeTrees::Request& request);
 
-// In trash/trash_entries.cpp and trash/directory_purge.cpp.
+// In trash/.
 Response<proto::ListTrash> handle_request(Leadership& leadership, const proto::ListTrash::Request& request);
 Response<proto::PurgeTrashEntry> handle_request(Leadership& leadership, const proto::PurgeTrashEntry::Request& request);
 Response<proto::PurgeDirectory> handle_request(Leadership& leadership, const proto::PurgeDirectory::Request& request);
+Response<proto::RestartTrashRetention> handle_request(Leadership& leadership,
+                                                      const proto::RestartTrashRetention::Request& request);
 
 // In backup_handlers.cpp.
 Response<proto::ProtectBackup> handle_request(Leadership& leadership, const proto::ProtectBackup::Request& request);

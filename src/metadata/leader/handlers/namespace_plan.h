@@ -23,6 +23,9 @@ struct NamespacePlan {
   bool grants_write_lease = false;                            // On the new inode, if it is on the coordinator's shard.
   google::protobuf::RepeatedPtrField<proto::Extent> extents;  // Of the new inode, which must be on that shard.
   proto::Outcome outcome;
+  // A condition that no step expresses. It is checked once every shard has prepared and all leases are recalled, and
+  // the change is logged without a further suspension.
+  std::function<Task<Status>()> check_before_commit;
 };
 
 proto::LinkRecord make_link_record(InodeId directory_id, const std::string& name);

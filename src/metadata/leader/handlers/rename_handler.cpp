@@ -81,7 +81,8 @@ Task<Result<NamespacePlan>> plan_rename(Leadership& leadership, const proto::Ren
   const proto::EntryRecord& target = found.entry();
   proto::EntryRecord moved = source;
   if (involves_trash(request)) {
-    DCFS_CO_ASSIGN_OR_RETURN(moved, make_trash_rename_entry(leadership, request, source, found.inode().attributes()));
+    DCFS_CO_ASSIGN_OR_RETURN(moved,
+                             co_await make_trash_rename_entry(leadership, request, source, found.inode().attributes()));
   } else {
     DCFS_CO_RETURN_IF_ERROR(co_await check_rename_volumes(leadership, request, source, found));
   }
@@ -135,9 +136,7 @@ Task<Status> wait_for_target_shard(Leadership& leadership, const proto::Rename::
   co_return Status(ErrorCode::kUnavailable, found.get_status().get_message());
 }
 
-}  // namespace
-
-Response<proto::Rename> handle_request(Leadership& leadership, const proto::Rename::Request& request) {
+Response<proto::Rename> run_rename(Leadership& leadership, const proto::Rename::Request& request) {
   DCFS_CO_RETURN_IF_ERROR(check_local_directory(leadership, request.source_directory_id()));
   const std::set<std::pair<InodeId, std::string>> names{{request.source_directory_id(), request.source_name()},
                                                         {request.target_directory_id(), request.target_name()}};
@@ -154,6 +153,18 @@ Response<proto::Rename> handle_request(Leadership& leadership, const proto::Rena
   response.set_source_inode_id(outcome.has_inode() ? outcome.inode().inode_id() : outcome.source_inode_id());
   response.set_target_inode_id(outcome.target_inode_id());
   co_return response;
+}
+
+Response<proto::Rename> restore_trash_entry(Leadership& leadership, proto::Rename::Request request) {
+  request.set_source_name(leadership.volumes.trash.resolve_name(request.source_name()));
+  co_return co_await run_rename(leadership, request);
+}
+
+}  // namespace
+
+Response<proto::Rename> handle_request(Leadership& leadership, const proto::Rename::Request& request) {
+  if (request.source_directory_id() == kTrashInode) return restore_trash_entry(leadership, request);
+  return run_rename(leadership, request);
 }
 
 }  // namespace dcfs::metadata

@@ -1,5 +1,6 @@
 #include <sys/stat.h>
 
+#include "cluster/generation.h"
 #include "metadata/leader/handlers/coordinator.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/handlers/participant.h"
@@ -69,6 +70,21 @@ NamespacePlan plan_ancestor_checks(const PurgeDirectory::Request& request) {
   return plan;
 }
 
+// A recovered shard prepares nothing until its recovery has stopped all purges. So a purge that passes this check after
+// the shards of all ancestors have prepared deletes nothing that a recovery has put back into its tree.
+Task<Status> check_entry_is_purging(Leadership& leadership, const PurgeDirectory::Request& request) {
+  if (request.entry_name().empty()) co_return Status();
+  proto::InspectInode::Response found;
+  if (leadership.shard_id == kRootShard) {
+    // A claim would violate the order of claims here, and only a call has a timeout.
+    *found.mutable_entry() = read_entry(leadership.get_state(), kTrashInode, request.entry_name());
+  } else {
+    DCFS_CO_ASSIGN_OR_RETURN(found, co_await inspect_inode(leadership, kTrashInode, request.entry_name()));
+  }
+  if (found.entry().trash().state() == proto::TrashRecord::PURGING) co_return Status();
+  co_return make_error(ErrorCode::kStaleVersion, "the purge of trash entry {} was stopped", request.entry_name());
+}
+
 Task<Status> remove_directory_if_empty(Leadership& leadership, const PurgeDirectory::Request& request) {
   const auto& directory_ids = request.directory_ids();
   const InodeId directory_id = directory_ids.rbegin()[0];
@@ -78,6 +94,8 @@ Task<Status> remove_directory_if_empty(Leadership& leadership, const PurgeDirect
   plan.add_set_entry(directory_ids.size() == 1 ? kTrashInode : directory_ids.rbegin()[1], request.name(), directory_id,
                      std::nullopt);
   plan.add_change_links(directory_id, -1);
+  // The removal of the entry itself has claimed its name, and ends an empty tree.
+  if (directory_ids.size() > 1) plan.check_before_commit = [&] { return check_entry_is_purging(leadership, request); };
   co_return (co_await execute_plan(leadership, proto::RequestHeader(), std::move(plan))).get_status();
 }
 
@@ -85,6 +103,9 @@ Task<Status> remove_directory_if_empty(Leadership& leadership, const PurgeDirect
 
 Response<PurgeDirectory> handle_request(Leadership& leadership, const PurgeDirectory::Request& request) {
   if (request.directory_ids().empty()) co_return Status(ErrorCode::kInvalidArgument, "directory_ids is empty");
+  if (read_shard_record(leadership.get_state()).awaits_repair()) {
+    co_return Status(ErrorCode::kUnavailable, describe_unfinished_recovery(leadership.shard_id));
+  }
   if (leadership.orphans.size() > kMaxOrphanCount) {
     co_return make_error(ErrorCode::kUnavailable, "{} unlinked inodes await their purge", leadership.orphans.size());
   }
@@ -97,6 +118,7 @@ Response<PurgeDirectory> handle_request(Leadership& leadership, const PurgeDirec
     co_return response;
   }
   NamespacePlan plan = plan_ancestor_checks(request);
+  plan.check_before_commit = [&] { return check_entry_is_purging(leadership, request); };
   bool has_files = false;
   for (const auto& [name, entry] : page.entries) {
     response.set_last_name(name);

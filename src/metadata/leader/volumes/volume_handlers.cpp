@@ -44,6 +44,8 @@ Task<Status> create_volume(Leadership& leadership, const proto::CreateVolume::Re
     if (volume->creation_id() == request.volume().creation_id()) co_return Status();
     co_return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", name);
   }
+  // Other creations wait until the count includes this one.
+  const KeyedMutex::Guard count_guard = co_await leadership.key_mutex.lock(make_key(Table::kVolumes));
   if (leadership.volumes.records.size() - leadership.volumes.records.count(0) >= kMaxVolumeCount) {
     co_return make_error(ErrorCode::kNoSpace, "the cluster has the maximum of {} volumes", kMaxVolumeCount);
   }
@@ -54,6 +56,37 @@ Task<Status> create_volume(Leadership& leadership, const proto::CreateVolume::Re
   *plan.changes[kRootShard].mutable_new_inode() = make_volume_root(request);
   *plan.changes[kRootShard].mutable_new_volume() = request.volume();
   co_return (co_await execute_plan(leadership, proto::RequestHeader(), std::move(plan))).get_status();
+}
+
+// Includes the prepared renames into the trash, whose source may be gone already.
+bool has_trash_entry(const Leadership& leadership, VolumeId volume_id) {
+  const std::string prefix = make_trash_name(volume_id);
+  const std::string key_prefix = make_name_key(Table::kEntries, kTrashInode, prefix);
+  bool has_entry = false;
+  leadership.get_state().scan(key_prefix, make_prefix_end(key_prefix), [&](std::string_view, std::string_view) {
+    has_entry = true;
+    return false;
+  });
+  scan_prefix(leadership.get_state(), make_key(Table::kPrepared), [&](std::string_view, std::string_view value) {
+    const auto prepared = parse_record<proto::PreparedRecord>(value);
+    has_entry |= std::ranges::any_of(prepared.change().steps(), [&](const proto::NamespaceStep& step) {
+      return step.inode_id() == kTrashInode && step.set_entry().has_entry() &&
+             step.set_entry().name().starts_with(prefix);
+    });
+  });
+  return has_entry;
+}
+
+// If the applied state passes, the trash is also empty after all pending log entries: a rename into it needs a source
+// that was applied before. So the deletion must be the next proposal.
+Status check_volume_is_empty(const Leadership& leadership, const proto::VolumeRecord& volume) {
+  if (has_trash_entry(leadership, volume.id())) {
+    return make_error(ErrorCode::kBusy, "the trash of volume {0} is not empty: run `dcfs trash purge --all --wait {0}`",
+                      volume.name());
+  }
+  DCFS_ASSIGN_OR_RETURN(const auto root, read_inode(leadership.get_state(), volume.id()));
+  if (root.entry_count() == 0) return {};
+  return make_error(ErrorCode::kDirectoryNotEmpty, "volume {} has {} entries", volume.name(), root.entry_count());
 }
 
 }  // namespace
@@ -86,16 +119,10 @@ Response<proto::DeleteVolume> handle_request(Leadership& leadership, const proto
   if (!volume || volume->id() == 0) co_return proto::DeleteVolume::Response();
   const KeyedMutex::Guard guard = co_await lock_name(leadership, kRootInode, volume->name());
   if (!leadership.volumes.records.contains(volume->id())) co_return proto::DeleteVolume::Response();
-  const std::string trash_prefix = make_trash_name(volume->id());
-  if (const auto entry = leadership.volumes.trash_entries.lower_bound(trash_prefix);
-      entry != leadership.volumes.trash_entries.end() && entry->first.starts_with(trash_prefix)) {
-    co_return make_error(ErrorCode::kBusy,
-                         "the trash of volume {0} is not empty: run `dcfs trash purge --all --wait {0}`",
-                         volume->name());
-  }
   NamespacePlan plan;
   plan.add_set_entry(kRootInode, volume->name(), volume->id(), std::nullopt);
   plan.add_change_links(volume->id(), -1);
+  plan.check_before_commit = [&]() -> Task<Status> { co_return check_volume_is_empty(leadership, *volume); };
   DCFS_CO_RETURN_IF_ERROR(co_await execute_plan(leadership, proto::RequestHeader(), std::move(plan)));
   co_return proto::DeleteVolume::Response();
 }

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "common/timeouts.h"
 #include "metadata/leader/handlers/namespace_plan.h"
 
 namespace dcfs::metadata {
@@ -12,11 +13,32 @@ Status make_volume_root_error(InodeId inode_id) {
                     inode_id);
 }
 
+// Returns false for id 0, too.
+Task<Result<bool>> has_volume_record(Leadership& leadership, VolumeId volume_id) {
+  if (volume_id == 0) co_return false;
+  if (leadership.shard_id == kRootShard) co_return leadership.volumes.records.contains(volume_id);
+  proto::ListVolumes::Request request;
+  request.set_volume_id(volume_id);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await leadership.call_shard<proto::ListVolumes>(
+                                                    kRootShard, std::move(request), timeouts::kLongCallTimeout));
+  co_return !response.volumes().empty();
+}
+
 }  // namespace
 
-Status check_same_volume(VolumeId source_volume_id, VolumeId target_volume_id) {
-  if (source_volume_id == target_volume_id) return {};
-  return {ErrorCode::kCrossVolume, "the source and the target are in different volumes"};
+Task<Status> check_same_volume(Leadership& leadership, const proto::RequestHeader& header, VolumeId source_volume_id,
+                               VolumeId target_volume_id) {
+  if (source_volume_id == target_volume_id) co_return Status();
+  const Status error(ErrorCode::kCrossVolume, "the source and the target are in different volumes");
+  // A team's grant of a lost volume gives no access to other inodes.
+  if (const auto session = leadership.sessions.find(header.session_id()); !session || session->credential_id != 0) {
+    co_return error;
+  }
+  for (const VolumeId volume_id : {source_volume_id, target_volume_id}) {
+    DCFS_CO_ASSIGN_OR_RETURN(const bool exists, co_await has_volume_record(leadership, volume_id));
+    if (exists) co_return error;
+  }
+  co_return Status();
 }
 
 Status check_not_volume_root(const Leadership& leadership, InodeId inode_id) {
@@ -28,8 +50,8 @@ Task<Status> check_rename_volumes(Leadership& leadership, const proto::Rename::R
   DCFS_CO_RETURN_IF_ERROR(check_not_volume_root(leadership, source.inode_id()));
   if (request.source_directory_id() != request.target_directory_id()) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto parent, read_inode(leadership.get_state(), request.source_directory_id()));
-    DCFS_CO_RETURN_IF_ERROR(
-        check_same_volume(parent.attributes().volume_id(), target.inode().attributes().volume_id()));
+    DCFS_CO_RETURN_IF_ERROR(co_await check_same_volume(leadership, request.header(), parent.attributes().volume_id(),
+                                                       target.inode().attributes().volume_id()));
   }
   const InodeId replaced_id = target.entry().inode_id();
   if (request.target_directory_id() != kRootInode || !S_ISDIR(target.entry().file_type()) ||

@@ -5,7 +5,9 @@
 // Keeps each inode in the volume of its directory. A volume id never changes, so these checks need no step of a plan.
 namespace dcfs::metadata {
 
-Status check_same_volume(VolumeId source_volume_id, VolumeId target_volume_id);
+// A recovery can leave inodes of a volume that has no record. Those count as outside volumes.
+Task<Status> check_same_volume(Leadership& leadership, const proto::RequestHeader& header, VolumeId source_volume_id,
+                               VolumeId target_volume_id);
 // For an inode whose directory is on this shard.
 Status check_not_volume_root(const Leadership& leadership, InodeId inode_id);
 // `target` has the target directory and its entry.

@@ -34,13 +34,6 @@ bool VolumeTable::has_reached_inode_limit(VolumeId volume_id) const {
   return share.has_max_inode_count() && get_total(volume_id).inode_count() >= share.max_inode_count();
 }
 
-int64_t VolumeTable::get_trash_expiry_time_ns(const std::string& name) const {
-  const auto volume = records.find(std::stoull(name));
-  const Duration retention =
-      volume == records.end() ? kDefaultTrashRetention : get_trash_retention(volume->second.settings());
-  return trash_entries.at(name).trash().deletion_time_ns() + retention / 1ns;
-}
-
 const proto::Usage& VolumeTable::get_total(VolumeId volume_id) const {
   const auto entry = totals_.find(volume_id);
   return entry == totals_.end() ? proto::Usage::default_instance() : entry->second;

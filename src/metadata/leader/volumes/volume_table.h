@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/trash.h"
+#include "metadata/leader/trash/trash_table.h"
 #include "metadata/state/volumes.h"
 
 namespace dcfs::metadata {
@@ -19,13 +19,9 @@ class VolumeTable {
   bool has_reached_byte_limit(VolumeId volume_id) const;
   bool has_reached_inode_limit(VolumeId volume_id) const;
 
-  // Returns the wall time at which the purge of the trash entry `name` is due.
-  int64_t get_trash_expiry_time_ns(const std::string& name) const;
-
-  std::map<VolumeId, proto::VolumeRecord> records;          // Only on the root's shard.
-  std::optional<QuotaShares> shares;                        // Unset until this leader has received or requested them.
-  std::map<std::string, proto::EntryRecord> trash_entries;  // By name. Only on the root's shard.
-  Condition trash_changed;
+  std::map<VolumeId, proto::VolumeRecord> records;  // Only on the root's shard.
+  std::optional<QuotaShares> shares;                // Unset until this leader has received or requested them.
+  TrashTable trash{records};                        // Only on the root's shard.
 
  private:
   const proto::Usage& get_total(VolumeId volume_id) const;

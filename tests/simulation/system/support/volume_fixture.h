@@ -13,6 +13,8 @@ using UsagePair = std::pair<int64_t, int64_t>;
 
 class VolumeFixture : public RecoveryFixture {
  public:
+  using RecoveryFixture::RecoveryFixture;
+
   static proto::VolumeSettings make_limits(uint64_t byte_limit, uint64_t inode_limit = 0) {
     proto::VolumeSettings settings;
     settings.set_byte_limit(byte_limit);

@@ -24,8 +24,8 @@ const std::map<Role, std::string> kMethodsByRole = {
      "FenceDeletions FinalizeUpgrade ImportState InitializeCluster InspectClient LiftFence ListCredentials "
      "ListDanglingExtents ListStripes LockRecovery Methods OpenStateExport ProtectBackup PurgeUnlinkedInode "
      "ReadStateExport RecordBackup RecordCheck RecordEviction RecordRecovery RecountShard ReleaseBackupPins "
-     "RepairNamespace SetServiceMode SetSetting StoreFloors SurveyDrives SurveyPeers SurveyServer TransferLeadership "
-     "UpdateCredential UpdateVolume VerifyJournal VerifyReplicas "},
+     "RepairNamespace RestartTrashRetention SetServiceMode SetSetting StoreFloors SurveyDrives SurveyPeers "
+     "SurveyServer TransferLeadership UpdateCredential UpdateVolume VerifyJournal VerifyReplicas "},
     {Role::kServer,
      " AppendRaftEntries ConfirmDeletions CopyExtents CountStripes DeleteReplica DeleteStripes Exchange "
      "ExchangeReplicaLocations FinishTransaction GetTransactionState Heartbeat InspectInode InstallRaftSnapshot "

@@ -1,30 +1,9 @@
-#include "client/volume/trash_client.h"
-#include "simulation/system/support/volume_fixture.h"
+#include "simulation/system/support/trash_fixture.h"
 
 namespace dcfs {
 namespace {
 
-class TrashTest : public testing::Test, public VolumeFixture {
- protected:
-  // Calls a method of a TrashClient of `identity`.
-  auto call_trash(auto method, auto... arguments) {
-    TrashClient trash(*writer.get_client().cluster, writer.get_file_system(), identity);
-    return writer.run([&](FileSystem&) { return (trash.*method)(arguments...); });
-  }
-  std::string add_path(const std::string& path) { return *call_trash(&TrashClient::add_path, path); }
-  std::vector<TrashClient::Entry> list_entries() { return *call_trash(&TrashClient::list_entries, volume); }
-  std::vector<TrashClient::Entry> purge_entry(const std::string& id) {
-    EXPECT_TRUE(call_trash(&TrashClient::start_purge, volume, id).is_ok());
-    return *call_trash(&TrashClient::wait_for_purges, volume, std::set{id}, cluster.get_simulator().get_time() + 1min);
-  }
-  void create_files(InodeId parent, int count) {
-    for (int index = 0; index < count; ++index) ASSERT_TRUE(create_inode(parent, std::to_string(index)).is_ok());
-  }
-
-  const VolumeId volume = add_volume("team");
-  const Identity root{0, {0}, Identity::kAllCapabilities};
-  Identity identity = root;
-};
+class TrashTest : public testing::Test, public TrashFixture {};
 
 TEST_F(TrashTest, AnEntryIsRestorableAfterARecoveryAndUntilItExpires) {
   proto::VolumeSettings settings;
@@ -120,6 +99,32 @@ TEST_F(TrashTest, APurgeDeletesOnlyWhatItsUserMay) {
   identity = root;
   EXPECT_TRUE(purge_entry(second_id).empty());
   EXPECT_EQ(get_usage(volume), UsagePair(0, 1));
+}
+
+TEST_F(TrashTest, LargePurgesDelayNoSmallOneInTheirOwnVolumeOrAnother) {
+  constexpr size_t kLargeEntryCount = 20;
+  std::vector<std::string> ids;
+  for (size_t index = 0; index < kLargeEntryCount; ++index) {
+    const std::string path = fmt::format("/team/{}", index);
+    const InodeId tree = make_directory(path);
+    for (int child = 0; child < 100; ++child) {
+      ASSERT_TRUE(create_inode(tree, std::to_string(child), {.mode = S_IFDIR | 0755}).is_ok());
+    }
+    ids.push_back(add_path(path));
+  }
+  const VolumeId other_volume = add_volume("other");
+  for (const std::string parent : {"/other", "/team"}) create_files(make_directory(parent + "/small"), 1);
+  const std::string other_id = add_path("/other/small");
+  const std::string own_id = add_path("/team/small");
+  for (const std::string& id : ids) ASSERT_TRUE(call_trash(&TrashClient::start_purge, volume, id).is_ok());
+  run_for(100ms);
+  ASSERT_TRUE(call_trash(&TrashClient::start_purge, other_volume, other_id).is_ok());
+  ASSERT_TRUE(call_trash(&TrashClient::start_purge, volume, own_id).is_ok());
+  run_for(1s);
+  EXPECT_TRUE(call_trash(&TrashClient::list_entries, other_volume)->empty());
+  EXPECT_EQ(list_entries().size(), kLargeEntryCount);
+  run_for(2min);
+  EXPECT_TRUE(list_entries().empty());
 }
 
 }  // namespace
