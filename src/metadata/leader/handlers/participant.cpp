@@ -30,6 +30,23 @@ void set_in_doubt(Leadership& leadership, uint64_t prepare_index, bool is_in_dou
   for (Claim& claim : claims->second) claim.set_in_doubt(is_in_doubt);
 }
 
+Task<Status> finish_if_decided(Leadership& leadership, const proto::TransactionId& id, uint64_t prepare_index,
+                               GetTransactionState::State state) {
+  if (state == GetTransactionState::RUNNING) co_return Status();
+  proto::FinishTransaction::Request finish;
+  *finish.mutable_id() = id;
+  finish.set_prepare_index(prepare_index);
+  finish.set_is_committed(state == GetTransactionState::COMMITTED);
+  co_return (co_await handle_request(leadership, finish)).get_status();
+}
+
+Task<Status> ask_and_finish(Leadership& leadership, proto::PreparedRecord record) {
+  const auto answer = co_await ask_coordinator(leadership, record.id(), record.prepare_index());
+  if (!leadership.prepared_claims.contains(record.prepare_index())) co_return Status();
+  if (!answer.is_ok()) co_return Status(ErrorCode::kUnavailable, answer.get_status().get_message());
+  co_return co_await finish_if_decided(leadership, record.id(), record.prepare_index(), answer->state());
+}
+
 // Ends the transaction if its coordinator does not.
 Task<> resolve_transaction(Leadership& leadership, proto::TransactionId id, uint64_t prepare_index) {
   while (true) {
@@ -43,12 +60,7 @@ Task<> resolve_transaction(Leadership& leadership, proto::TransactionId id, uint
     const auto answer = co_await ask_coordinator(leadership, id, prepare_index);
     timer.cancel();
     set_in_doubt(leadership, prepare_index, !answer.is_ok());
-    if (!answer.is_ok() || answer->state() == GetTransactionState::RUNNING) continue;
-    proto::FinishTransaction::Request finish;
-    *finish.mutable_id() = id;
-    finish.set_prepare_index(prepare_index);
-    finish.set_is_committed(answer->state() == GetTransactionState::COMMITTED);
-    std::ignore = co_await handle_request(leadership, finish);
+    if (answer.is_ok()) std::ignore = co_await finish_if_decided(leadership, id, prepare_index, answer->state());
   }
 }
 
@@ -73,6 +85,15 @@ void recover_prepared_transactions(Leadership& leadership) {
     }
     hold_until_finished(leadership, record, std::move(claims));
   });
+}
+
+Task<Status> finish_decided_transactions(Leadership& leadership) {
+  std::vector<Task<Status>> inquiries;
+  scan_prefix(leadership.get_state(), make_key(Table::kPrepared), [&](std::string_view, std::string_view value) {
+    inquiries.push_back(ask_and_finish(leadership, parse_record<proto::PreparedRecord>(value)));
+  });
+  for (const Status& status : co_await when_all(std::move(inquiries))) DCFS_CO_RETURN_IF_ERROR(status);
+  co_return Status();
 }
 
 Task<Result<Claim>> claim_for_query(Leadership& leadership, InodeId inode_id, DirectoryAccess access) {

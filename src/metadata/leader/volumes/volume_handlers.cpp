@@ -2,6 +2,7 @@
 
 #include "metadata/leader/handlers/coordinator.h"
 #include "metadata/leader/handlers/handlers.h"
+#include "metadata/leader/handlers/participant.h"
 
 namespace dcfs::metadata {
 namespace {
@@ -147,6 +148,8 @@ Response<proto::ListVolumes> handle_request(Leadership& leadership, const proto:
 
 Response<proto::GetShardUsage> handle_request(Leadership& leadership, const proto::GetShardUsage::Request& request) {
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
+  // The periodic polls of all volumes must not depend on other shards.
+  if (request.volume_id() != 0) DCFS_CO_RETURN_IF_ERROR(co_await finish_decided_transactions(leadership));
   co_return leadership.volumes.describe_usage(request);
 }
 

@@ -79,5 +79,15 @@ TEST_F(VolumeTest, InodesThatARestoreLeavesWithoutANameStayInTheirVolume) {
   EXPECT_EQ(run_fsck().corrected_usage_count, 0);
 }
 
+TEST_F(VolumeTest, TheUsageIncludesARemovalThatHasJustReturned) {
+  const VolumeId volume_id = add_volume("removals");
+  for (uint32_t count = 0; count < 60; ++count) {
+    cluster.get_simulator().set_network_delay(10us, 1ms * (1 + count % 5));
+    ASSERT_TRUE(create_inode(volume_id, "directory", {.mode = S_IFDIR | 0755}).is_ok());
+    ASSERT_TRUE(writer.run([&](FileSystem& files) { return files.remove(volume_id, "directory", true); }).is_ok());
+    ASSERT_EQ(get_usage(volume_id), UsagePair(0, 1));
+  }
+}
+
 }  // namespace
 }  // namespace dcfs
