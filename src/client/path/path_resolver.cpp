@@ -19,6 +19,14 @@ std::string take_component(std::string& path) {
   return component;
 }
 
+void append_component(std::string& directory_path, const ResolvedPath& step) {
+  if (step.is_ordinary_name()) {
+    directory_path += "/" + step.name;
+  } else if (step.name == ".." && !directory_path.empty()) {
+    directory_path.erase(directory_path.rfind('/'));
+  }
+}
+
 // Sets `step.inode` from `step.directory` and `step.name`.
 Task<Status> find_entry(FileSystem& file_system, const Identity& identity, ResolvedPath& step,
                         RemoteWrites remote_writes) {
@@ -43,7 +51,7 @@ Status ResolvedPath::check_inode() const {
 }
 
 Task<Result<ResolvedPath>> resolve_path(FileSystem& file_system, const Identity& identity, std::string_view path,
-                                        LastSymlink last_symlink) {
+                                        LastSymlink last_symlink, std::string* directory_path) {
   if (path.empty()) co_return Status(ErrorCode::kNotFound, "the path is empty");
   if (path.size() >= PATH_MAX) {
     co_return make_error(ErrorCode::kNameTooLong, "the path has {} bytes, expected below {}", path.size(), PATH_MAX);
@@ -68,6 +76,7 @@ Task<Result<ResolvedPath>> resolve_path(FileSystem& file_system, const Identity&
       if (is_last) DCFS_CO_RETURN_IF_ERROR(identity.check_symlink(step.directory, *step.inode));
       rest.insert(0, step.inode->symlink_target());
       if (rest.starts_with('/')) {
+        if (directory_path != nullptr) directory_path->clear();
         DCFS_CO_ASSIGN_OR_RETURN(step.directory,
                                  co_await file_system.get_attributes(kRootInode, RemoteWrites::kIgnored));
       }
@@ -76,6 +85,7 @@ Task<Result<ResolvedPath>> resolve_path(FileSystem& file_system, const Identity&
     } else {
       DCFS_CO_RETURN_IF_ERROR(step.check_inode());
       step.directory = *std::move(step.inode);
+      if (directory_path != nullptr) append_component(*directory_path, step);
     }
   }
 }

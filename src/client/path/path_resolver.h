@@ -22,8 +22,10 @@ struct ResolvedPath {
 // What to do if the last component is a symbolic link.
 enum class LastSymlink : uint8_t { kFollow, kFollowBeforeSlash, kKeep };
 
-// Walks `path` from the root as the kernel would. It needs search permission on each directory.
+// Walks `path` from the root as the kernel would. It needs search permission on each directory. Unless it is null,
+// `directory_path` receives the path of the result's directory without symbolic links, "." and "..", or "" for the
+// root.
 Task<Result<ResolvedPath>> resolve_path(FileSystem& file_system, const Identity& identity, std::string_view path,
-                                        LastSymlink last_symlink);
+                                        LastSymlink last_symlink, std::string* directory_path = nullptr);
 
 }  // namespace dcfs::library

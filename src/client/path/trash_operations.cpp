@@ -9,7 +9,9 @@ namespace dcfs::library {
 
 // The permissions are those of a rename into another directory.
 Task<Status> PathOperations::move_to_trash(std::string_view path, std::string_view id) {
-  DCFS_CO_ASSIGN_OR_RETURN(const ResolvedPath source, co_await resolve(path, LastSymlink::kKeep));
+  std::string directory_path;
+  DCFS_CO_ASSIGN_OR_RETURN(const ResolvedPath source,
+                           co_await resolve_path(file_system_, identity_, path, LastSymlink::kKeep, &directory_path));
   DCFS_CO_RETURN_IF_ERROR(source.check_inode());
   if (!source.is_ordinary_name())
     co_return Status(ErrorCode::kInvalidArgument, "the root, '.' and '..' cannot be removed");
@@ -26,7 +28,7 @@ Task<Status> PathOperations::move_to_trash(std::string_view path, std::string_vi
   request.set_target_directory_id(kTrashInode);
   request.set_target_name(make_trash_name(source.directory.volume_id(), id));
   request.set_no_replace(true);
-  request.mutable_trash()->set_path(std::string(path.substr(0, path.find_last_not_of('/') + 1)));
+  request.mutable_trash()->set_path(directory_path + "/" + source.name);
   *request.mutable_trash()->mutable_user() = identity_.make_trash_user();
   co_return co_await file_system_.rename(std::move(request));
 }

@@ -101,6 +101,21 @@ TEST_F(TrashTest, APurgeDeletesOnlyWhatItsUserMay) {
   EXPECT_EQ(get_usage(volume), UsagePair(0, 1));
 }
 
+TEST_F(TrashTest, AnEntryHasItsPathWithoutSymbolicLinksAndDots) {
+  const InodeId run = make_directory("/team/run");
+  make_directory("/team/run/logs");
+  create_files(run, 2);
+  for (const auto& [name, target] : {std::pair("relative", "run/logs"), {"absolute", "/../team/./run"}}) {
+    ASSERT_TRUE(create_inode(volume, name, {.mode = S_IFLNK | 0777, .symlink_target = target}).is_ok());
+  }
+  for (const auto& [path, expected_path] : {std::pair("/team/relative/../0", "/team/run/0"),
+                                            {"//team/absolute/1", "/team/run/1"},
+                                            {"/team/run/logs/../logs/", "/team/run/logs"},
+                                            {"/team/absolute", "/team/absolute"}}) {
+    EXPECT_EQ(call_trash(&TrashClient::find_entry, volume, add_path(path))->record().path(), expected_path);
+  }
+}
+
 TEST_F(TrashTest, LargePurgesDelayNoSmallOneInTheirOwnVolumeOrAnother) {
   constexpr size_t kLargeEntryCount = 20;
   std::vector<std::string> ids;
