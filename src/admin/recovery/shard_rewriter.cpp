@@ -17,17 +17,9 @@ constexpr uint64_t kIdMargin = uint64_t{1} << 38;
 constexpr uint64_t kIdsPerSecond = uint64_t{1} << 20;
 constexpr uint64_t kCounterLimit = uint64_t{1} << kShardShift;
 
-bool belongs_to_session(Table table) {
-  return table == Table::kSessions || table == Table::kOutcomes || table == Table::kWriteLeases ||
-         table == Table::kRevocations || table == Table::kLocks || table == Table::kOverflowLocks ||
-         table == Table::kSessionLocks || table == Table::kStripeRanges;
-}
-
-// The pins in a backup are for the previous backup, and were released when this one was complete.
-bool belongs_to_pin(Table table, const std::string& value) {
+bool is_pinned_stripe(const std::string& value) {
   proto::StripeRecord stripe;
-  return table == Table::kBackupPins ||
-         (table == Table::kStripes && stripe.ParseFromString(value) && stripe.live_bytes() == 0);
+  return stripe.ParseFromString(value) && stripe.live_bytes() == 0;
 }
 
 }  // namespace
@@ -50,13 +42,59 @@ Result<proto::StatePage> ShardRewriter::rewrite_page(proto::StatePage page) {
   proto::StatePage rewritten;
   for (proto::StatePage::Pair& pair : *page.mutable_pairs()) {
     if (pair.key().empty()) return make_error(ErrorCode::kCorruption, "shard {} has an empty key", shard_);
-    const Table table = metadata::get_key_table(pair.key());
-    if (belongs_to_session(table) || (is_backup_ && belongs_to_pin(table, pair.value()))) continue;
-    if (table == Table::kShard) DCFS_RETURN_IF_ERROR(rewrite_shard_record(*pair.mutable_value()));
-    if (table == Table::kInodes) DCFS_RETURN_IF_ERROR(rewrite_inode(*pair.mutable_value()));
-    *rewritten.add_pairs() = std::move(pair);
+    DCFS_ASSIGN_OR_RETURN(const bool is_kept,
+                          rewrite_record(metadata::get_key_table(pair.key()), *pair.mutable_value()));
+    if (is_kept) *rewritten.add_pairs() = std::move(pair);
   }
   return rewritten;
+}
+
+// It has no default, so a table without a decision does not compile.
+Result<bool> ShardRewriter::rewrite_record(Table table, std::string& value) {
+  switch (table) {
+    // Kept, with some fields reset.
+    case Table::kShard:
+      DCFS_RETURN_IF_ERROR(rewrite_shard_record(value));
+      return true;
+    case Table::kInodes:
+      DCFS_RETURN_IF_ERROR(rewrite_inode(value));
+      return true;
+    // Kept, and then merged with the other shards by repair_namespace() and by the end of each transaction.
+    case Table::kEntries:
+    case Table::kPrepared:
+    case Table::kDecisions:
+    // Kept, because they describe only this shard's inodes. No deletion reaches a piece until fsck has run, and a
+    // placeholder session keeps the orphans for the sessions that are dropped.
+    case Table::kExtents:
+    case Table::kExtendedAttributes:
+    case Table::kOrphans:
+    case Table::kDiscards:
+    case Table::kDeletions:
+    case Table::kCompactions:
+    case Table::kUsage:
+    // Kept with the volumes' directories. The inodes of a later volume count as outside volumes.
+    case Table::kVolumes:
+    // Kept, because an eviction is final.
+    case Table::kEvictedClients:
+      return true;
+    // The pins in a backup are for the previous backup, and were released when this one was complete.
+    case Table::kStripes:
+      return !is_backup_ || !is_pinned_stripe(value);
+    case Table::kBackupPins:
+      return !is_backup_;
+    // Reset, because they belong to sessions.
+    case Table::kSessions:
+    case Table::kOutcomes:
+    case Table::kWriteLeases:
+    case Table::kRevocations:
+    case Table::kLocks:
+    case Table::kOverflowLocks:
+    case Table::kSessionLocks:
+    case Table::kStripeRanges:
+      return false;
+  }
+  return make_error(ErrorCode::kUnsupported, "shard {} has table {:?}, which this release does not know", shard_,
+                    static_cast<char>(table));
 }
 
 Result<proto::StatePage> ShardRewriter::make_last_page() {

@@ -5,6 +5,7 @@
 #include "common/ids.h"
 #include "common/status.h"
 #include "common/units.h"
+#include "metadata/state/schema.h"
 #include "proto/recovery.pb.h"
 
 namespace dcfs::recovery {
@@ -28,6 +29,8 @@ class ShardRewriter {
   const proto::RaftGeneration& get_generation() const { return generation_; }
 
  private:
+  // Returns false if the record is dropped.
+  Result<bool> rewrite_record(metadata::Table table, std::string& value);
   Status rewrite_shard_record(std::string& value);
   Status rewrite_inode(std::string& value) const;
 
