@@ -14,7 +14,7 @@ struct CheckProgress {
 };
 
 struct CheckOptions {
-  // Reads only the stripes of which a drive's index lacks a piece, and corrects no counters.
+  // Reads only the stripes with a piece that is missing or known to be corrupt, and corrects no counters.
   bool is_quick = false;
   // Unless empty, the file from which the check resumes, and to which it saves its progress.
   std::filesystem::path state_path;

@@ -89,7 +89,7 @@ class Checker {
     if (statistics.awaits_repair()) co_return Status(ErrorCode::kUnavailable, describe_unfinished_recovery(shard));
     if (!report_.is_quick && cluster_.get_map().has_feature(features::kCounterCorrection))
       record_error(co_await recount_shard(shard));
-    scan_.add_shard(shard, statistics.stripe_count());
+    co_await scan_.add_shard(shard, statistics.stripe_count());
     metadata_checks.spawn([this, shard]() -> Task<> { record_error(co_await check_extents(shard)); });
     co_return Status();
   }

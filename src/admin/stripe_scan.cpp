@@ -4,9 +4,11 @@
 #include <numeric>
 
 #include "cluster/generation.h"
+#include "cluster/volumes.h"
 #include "common/crc32c.h"
 #include "common/files.h"
 #include "common/log.h"
+#include "common/timeouts.h"
 #include "manager/audit/stripe_lister.h"
 
 namespace dcfs {
@@ -37,6 +39,7 @@ StripeScan::StripeScan(ClusterClient& cluster, CheckOptions options, FindingVisi
   state_.set_lineage_id(find_lineage_id(cluster.get_map()).value_or(0));
   state_.set_last_recovery_term(get_last_recovery_term(cluster.get_map()));
   state_.set_is_quick(options_.is_quick);
+  state_.set_includes_open_ranges(true);
 }
 
 Status StripeScan::load_state() {
@@ -62,12 +65,19 @@ Status StripeScan::load_state() {
         "the state file {} is from another cluster, from before a recovery, or differs in --quick: delete it",
         options_.state_path.string());
   }
+  if (!stored.includes_open_ranges()) return save_state();
   state_ = std::move(stored);
   totals_ = state_.intact_totals();
   return {};
 }
 
-void StripeScan::add_shard(ShardId shard, uint64_t stripe_count) {
+Task<> StripeScan::add_shard(ShardId shard, uint64_t stripe_count) {
+  if (!options_.state_path.empty()) {
+    const auto first_open =
+        co_await call_shard_leader<proto::GetFirstOpenStripeId>(cluster_, shard, {}, timeouts::kCallTimeout);
+    // Without an answer, as from an earlier release, every id counts as open.
+    first_open_stripe_ids_[shard] = first_open.is_ok() ? first_open->stripe_id() : 1;
+  }
   expected_stripe_count_ += stripe_count;
   auto& ranges = *state_.mutable_remaining_ranges();
   if (std::ranges::count(state_.started_shard_ids(), shard) == 0) {
@@ -118,17 +128,26 @@ Task<Result<proto::CheckStripes::Response>> StripeScan::check_first_page(proto::
   *request.mutable_range() = range;
   request.set_max_stripe_count(options_.stripes_per_page);
   request.set_is_quick(options_.is_quick);
+  request.set_first_open_stripe_id(first_open_stripe_ids_[range.shard_id()]);
   DCFS_CO_ASSIGN_OR_RETURN(auto response, co_await dispatcher_.run_request(std::move(request)));
-  if (range.last_stripe_id() != kUnboundedId || response.last_checked_id() == kUnboundedId) co_return response;
-  manager::StripeLister lister(cluster_, range.shard_id());
-  DCFS_CO_ASSIGN_OR_RETURN(const StripeId last_id, co_await lister.find_last_id());
-  range.set_last_stripe_id(last_id);
+  if (range.last_stripe_id() != kUnboundedId) co_return response;
+  if (response.last_checked_id() == kUnboundedId) {
+    response.set_last_checked_id(range.after_stripe_id());
+    range.set_last_stripe_id(range.after_stripe_id());
+  } else {
+    manager::StripeLister lister(cluster_, range.shard_id());
+    DCFS_CO_ASSIGN_OR_RETURN(const StripeId last_id, co_await lister.find_last_id());
+    range.set_last_stripe_id(std::max(last_id, response.last_checked_id()));
+  }
   co_return response;
 }
 
 Task<> StripeScan::check_page(RangeList::iterator running_range) {
   proto::CheckRange range = *running_range;
   const auto response = co_await check_first_page(range);
+  if (running_range->last_stripe_id() != range.last_stripe_id()) {
+    deferred_ranges_.emplace_back(*running_range).set_after_stripe_id(range.last_stripe_id());
+  }
   running_ranges_.erase(running_range);
   page_ended_.notify_all();
   if (!response.is_ok()) {
@@ -138,7 +157,11 @@ Task<> StripeScan::check_page(RangeList::iterator running_range) {
   }
   queue_remainder(range, response->last_checked_id());
   add_totals(totals_, response->totals());
-  if (response->findings().empty()) co_return add_totals(*state_.mutable_intact_totals(), response->totals());
+  if (response->findings().empty()) {
+    add_totals(*state_.mutable_intact_totals(), response->totals());
+    std::ranges::copy(response->open_ranges(), std::back_inserter(deferred_ranges_));
+    co_return;
+  }
   std::ranges::for_each(response->findings(), visit_finding_);
   range.set_last_stripe_id(response->last_checked_id());
   deferred_ranges_.push_back(std::move(range));

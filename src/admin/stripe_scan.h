@@ -18,7 +18,7 @@ class StripeScan {
   // Reads the state file, if there is one for this kind of check and this generation of the cluster. Call it first.
   Status load_state();
   // Includes the stripes of `shard` that the state file does not show as intact. `stripe_count` is an estimate.
-  void add_shard(ShardId shard, uint64_t stripe_count);
+  Task<> add_shard(ShardId shard, uint64_t stripe_count);
   // Returns the errors: at most one for each shard, and one for the state file.
   Task<std::vector<Status>> check_ranges();
 
@@ -42,9 +42,10 @@ class StripeScan {
   proto::CheckState state_;  // Its ranges are those of the shards that add_shard() has yet to include.
   RangeList queued_ranges_;
   RangeList running_ranges_;
-  RangeList deferred_ranges_;  // They had a finding or an error, so a resumed check repeats them.
+  RangeList deferred_ranges_;  // They had a finding or an error, or may get stripes. A resumed check includes them.
   proto::CheckTotals totals_;
   uint64_t expected_stripe_count_ = 0;
+  std::map<ShardId, StripeId> first_open_stripe_ids_;  // Only with a state file.
   std::map<ShardId, Status> shard_errors_;
   Condition page_ended_;
 };

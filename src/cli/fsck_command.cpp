@@ -70,7 +70,7 @@ void print_json_report(const CheckReport& report) {
 
 void print_text_report(const CheckReport& report) {
   fmt::print("Verified  {}{}\n", format_size(report.verified_bytes),
-             report.is_quick ? " (--quick reads only the stripes that lack a piece)" : "");
+             report.is_quick ? " (--quick reads only the stripes that lack a piece or are known to be corrupt)" : "");
   fmt::print("Stripes   {}: {} degraded, {} unavailable\n", report.stripe_count, report.degraded_stripe_count,
              report.unavailable_stripe_count);
   fmt::print("Pieces    {}: {} missing, {} corrupt, {} unreachable\n", report.piece_count, report.missing_piece_count,
@@ -154,7 +154,7 @@ void add_fsck_command(CLI::App& app) {
                                          [arguments](const auto& path) { return run_fsck(path, *arguments); });
   command.add_flag("--json", arguments->is_json, "Print JSON");
   command.add_flag("--quick", arguments->options.is_quick,
-                   "Check that every piece exists, and read only the stripes that lack one");
+                   "Check that every piece exists, and read only the stripes that lack one or are known to be corrupt");
   command
       .add_option("--state-file", arguments->options.state_path, "Save the progress in this file, and resume from it")
       ->option_text("FILE");

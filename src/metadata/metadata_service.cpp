@@ -12,6 +12,7 @@
 #include "metadata/leader/handlers/coordinator.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/handlers/participant.h"
+#include "metadata/leader/open_stripe_ids.h"
 #include "metadata/leader/orphan_holders.h"
 #include "metadata/leader/prefetch.h"
 #include "metadata/state/apply.h"
@@ -189,7 +190,7 @@ class MetadataService::Dispatcher {
     add_methods<CreateVolume, UpdateVolume, DeleteVolume, RestartTrashRetention>(Role::kAdministrator);
     add_methods<SetQuotaShares, PurgeDirectory>(Role::kServer);
     add_methods<ListStripes, ListDanglingExtents, RecountShard, RepairNamespace, EndNamespaceRepair, PurgeUnlinkedInode,
-                ProtectBackup, ReleaseBackupPins>(Role::kAdministrator);
+                ProtectBackup, ReleaseBackupPins, GetFirstOpenStripeId>(Role::kAdministrator);
     add_methods<InspectClient, EvictClient>(Role::kAdministrator);
     add_methods<RenewSessions, WaitForRecalledSessions>(Role::kServer);
     add_methods<ResolveStripes, CountStripes, InspectInode, PrepareTransaction, FinishTransaction, GetTransactionState>(

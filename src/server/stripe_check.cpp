@@ -43,6 +43,23 @@ Task<Status> record_finding(manager::StripeLister& lister, const CheckedStripe& 
   co_return Status();
 }
 
+// Clients commit their stripes in any order of ids.
+void add_open_ranges(const CheckStripes::Request& request, const manager::StripeLister::Page& page,
+                     CheckStripes::Response& response) {
+  if (request.first_open_stripe_id() == 0 || response.last_checked_id() == UINT64_MAX) return;
+  proto::CheckRange gap = request.range();
+  gap.set_after_stripe_id(std::max(gap.after_stripe_id(), request.first_open_stripe_id() - 1));
+  const auto end_gap = [&](StripeId last_id) {
+    gap.set_last_stripe_id(std::min(last_id, response.last_checked_id()));
+    if (gap.last_stripe_id() > gap.after_stripe_id()) *response.add_open_ranges() = gap;
+  };
+  for (const proto::ListStripes::Entry& entry : page.entries()) {
+    end_gap(entry.stripe().id() - 1);
+    gap.set_after_stripe_id(std::max(gap.after_stripe_id(), entry.stripe().id()));
+  }
+  end_gap(response.last_checked_id());
+}
+
 }  // namespace
 
 Task<Result<CheckStripes::Response>> check_stripes(ClusterClient& cluster, StripeVerifier& verifier,
@@ -55,6 +72,7 @@ Task<Result<CheckStripes::Response>> check_stripes(ClusterClient& cluster, Strip
   CheckStripes::Response response;
   response.set_last_checked_id(std::min<StripeId>(
       range.last_stripe_id(), page.entries().empty() ? UINT64_MAX : page.entries().rbegin()->stripe().id()));
+  add_open_ranges(request, page, response);
   std::vector<CheckedStripe> stripes;
   stripes.reserve(page.entries_size());
   for (proto::ListStripes::Entry& entry : *page.mutable_entries()) {

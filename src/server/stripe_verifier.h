@@ -42,7 +42,7 @@ struct CheckedStripe {
 class StripeVerifier {
  public:
   enum class Depth {
-    kPresence,  // A piece in the index of its drive counts as intact.
+    kPresence,  // A piece in the index of its drive counts as intact, unless it is known to be corrupt.
     kContents,
   };
 

@@ -136,7 +136,9 @@ Task<Status> verify_piece(DriveThread& thread, const proto::VerifyPieces::Reques
   const PieceKey key{{stripe.group_id(), layout.get_slot(stripe.id(), piece.piece_index())}, stripe.id()};
   if (request.checks_presence_only()) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto drive, thread.drives.find_readable_drive(request.drive_id()));
-    if (drive->get_store().find_piece(key) == layout) response.set_outcomes(index, proto::VerifyPieces::INTACT);
+    if (drive->get_store().find_piece(key) != layout) co_return Status();
+    const bool is_damaged = drive->get_usage().is_damaged(key);
+    response.set_outcomes(index, is_damaged ? proto::VerifyPieces::CORRUPT : proto::VerifyPieces::INTACT);
     co_return Status();
   }
   DCFS_CO_ASSIGN_OR_RETURN(const auto outcome,

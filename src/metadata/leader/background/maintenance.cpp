@@ -7,6 +7,7 @@
 #include "cluster/team_credentials.h"
 #include "common/timeouts.h"
 #include "metadata/leader/background/deletion_sender.h"
+#include "metadata/leader/open_stripe_ids.h"
 #include "metadata/leader/orphan_holders.h"
 #include "metadata/leader/revocation.h"
 #include "metadata/leader/trash/trash.h"
@@ -223,14 +224,6 @@ Task<> revoke_leases_periodically(Leadership& leadership) {
   }
 }
 
-void advance_stripe_history(Leadership& leadership) {
-  const proto::ShardRecord shard = read_shard_record(leadership.get_state());
-  const auto& grants = leadership.stripe_range_grants;
-  leadership.stripe_history.advance(shard, grants.empty()
-                                               ? make_sharded_id(leadership.shard_id, shard.last_stripe_counter() + 1)
-                                               : grants.begin()->second.first_id);
-}
-
 Task<> maintain_tables(Leadership& leadership) {
   while (true) {
     co_await sleep_for(kSessionCheckInterval);
@@ -238,7 +231,7 @@ Task<> maintain_tables(Leadership& leadership) {
     close_absent_sessions(leadership);
     leadership.read_leases.trim();
     leadership.inode_placer.trim();
-    advance_stripe_history(leadership);
+    leadership.stripe_history.advance(read_shard_record(leadership.get_state()), get_first_open_stripe_id(leadership));
     co_await suspend_silent_sessions(leadership);
   }
 }

@@ -61,6 +61,14 @@ class ParallelCheckTest : public testing::Test {
     ASSERT_TRUE(is_collection_off());
   }
   bool is_collection_off() { return is_garbage_collection_off(cluster.get_administrator().cluster->get_map()); }
+  // The first piece of every drive becomes unreadable, which no repair can undo.
+  void damage_first_pieces() {
+    const drive::Geometry geometry =
+        drive::create_superblock({"", 0, 1}, SimulatedClusterOptions().drive_size / kBlockSize)->geometry;
+    const uint64_t offset = geometry.get_data_area().first_block * kBlockSize;
+    for (const ServerId id : fixture.list_running_servers())
+      cluster.get_server(id).drives[0]->set_unreadable_range(offset, offset + kBlockSize);
+  }
   // Leaves a state file.
   void interrupt_check_halfway() {
     set_drive_delay(50ms);
@@ -135,17 +143,41 @@ TEST_F(ParallelCheckTest, AnInterruptedCheckResumesFromItsStateFile) {
 }
 
 TEST_F(ParallelCheckTest, AResumedCheckRepeatsThePagesThatHadFindings) {
-  // The first piece of every drive becomes unreadable, which no repair can undo.
-  const drive::Geometry geometry =
-      drive::create_superblock({"", 0, 1}, SimulatedClusterOptions().drive_size / kBlockSize)->geometry;
-  const uint64_t offset = geometry.get_data_area().first_block * kBlockSize;
-  for (const ServerId id : fixture.list_running_servers())
-    cluster.get_server(id).drives[0]->set_unreadable_range(offset, offset + kBlockSize);
+  damage_first_pieces();
   ASSERT_NO_FATAL_FAILURE(interrupt_check_halfway());
   const CheckReport report = run_check();
   EXPECT_EQ(report.stripe_count, kFileCount);
   EXPECT_GT(report.unavailable_stripe_count, 0);
   EXPECT_EQ(report.affected_files.at(0).path, "/0");
+}
+
+TEST_F(ParallelCheckTest, AResumedCheckIncludesTheStripesThatWereCommittedMeanwhile) {
+  // Each client has its own range of ids, so the first one then commits ids below those that were checked.
+  const InodeId directory = fixture.resolve_path(fixture.make_directory_on("", 1));
+  const auto write_stripes = [&](TestClient& client, InodeId parent, const std::string& prefix, uint64_t count) {
+    for (uint64_t index = 0; index < count; ++index) {
+      const std::string name = prefix + std::to_string(index);
+      ASSERT_TRUE(
+          client.run([&](FileSystem& files) { return write_file(files, parent, name, make_test_data(1, 1)); }).is_ok());
+    }
+  };
+  TestClient second_writer(cluster);
+  write_stripes(fixture.writer, directory, "first", 1);
+  write_stripes(second_writer, directory, "second", 1);
+  ASSERT_NO_FATAL_FAILURE(interrupt_check_halfway());
+  set_drive_delay(0s);
+  write_stripes(fixture.writer, directory, "lower", 3);
+  write_stripes(second_writer, directory, "higher", 3);
+  write_stripes(second_writer, fixture.resolve_path(fixture.make_directory_on("", 2)), "other", 3);
+  EXPECT_EQ(run_check().stripe_count, kFileCount + 11);
+}
+
+TEST_F(ParallelCheckTest, AQuickCheckReportsTheCorruptionThatTheServersKnow) {
+  damage_first_pieces();
+  const uint64_t unavailable_stripe_count = run_check().unavailable_stripe_count;
+  ASSERT_GT(unavailable_stripe_count, 0);
+  options.is_quick = true;
+  EXPECT_EQ(run_check().unavailable_stripe_count, unavailable_stripe_count);
 }
 
 TEST_F(ParallelCheckTest, AStateFileThatIsDamagedOrPrecedesARecoveryIsRefused) {

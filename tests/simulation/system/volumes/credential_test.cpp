@@ -25,7 +25,8 @@ const std::map<Role, std::string> kMethodsByRole = {
      "ListDanglingExtents ListStripes LockRecovery Methods OpenStateExport ProtectBackup PurgeUnlinkedInode "
      "ReadStateExport RecordBackup RecordCheck RecordEviction RecordRecovery RecountShard ReleaseBackupPins "
      "RepairNamespace RestartTrashRetention SetServiceMode SetSetting StoreFloors SurveyDrives SurveyPeers "
-     "SurveyServer TransferLeadership UpdateCredential UpdateVolume VerifyJournal VerifyReplicas "},
+     "SurveyServer TransferLeadership UpdateCredential UpdateVolume VerifyJournal VerifyReplicas "
+     "GetFirstOpenStripeId "},
     {Role::kServer,
      " AppendRaftEntries ConfirmDeletions CopyExtents CountStripes DeleteReplica DeleteStripes Exchange "
      "ExchangeReplicaLocations FinishTransaction GetTransactionState Heartbeat InspectInode InstallRaftSnapshot "

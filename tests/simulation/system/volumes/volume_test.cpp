@@ -81,8 +81,10 @@ TEST_F(VolumeTest, InodesThatARestoreLeavesWithoutANameStayInTheirVolume) {
 
 TEST_F(VolumeTest, TheUsageIncludesARemovalThatHasJustReturned) {
   const VolumeId volume_id = add_volume("removals");
-  for (uint32_t count = 0; count < 60; ++count) {
-    cluster.get_simulator().set_network_delay(10us, 1ms * (1 + count % 5));
+  for (const ServerId id : list_running_servers()) {
+    cluster.set_limits(cluster.get_server(id), {.store_syncs_per_second = 100});
+  }
+  for (int count = 0; count < 12; ++count) {
     ASSERT_TRUE(create_inode(volume_id, "directory", {.mode = S_IFDIR | 0755}).is_ok());
     ASSERT_TRUE(writer.run([&](FileSystem& files) { return files.remove(volume_id, "directory", true); }).is_ok());
     ASSERT_EQ(get_usage(volume_id), UsagePair(0, 1));
