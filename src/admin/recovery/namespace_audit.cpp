@@ -29,11 +29,17 @@ proto::NamespaceStep make_link_count_step(const proto::Attributes& attributes, s
 class NamespaceAuditor {
  public:
   NamespaceAuditor(std::span<const RemoteExport> shards, std::set<ShardId> recovered_shards)
-      : snapshot_(shards), recovered_shards_(std::move(recovered_shards)) {}
+      : snapshot_(shards), shard_count_(shards.size()), recovered_shards_(std::move(recovered_shards)) {}
 
   Task<Result<std::vector<Repair>>> find_repairs() {
     DCFS_CO_RETURN_IF_ERROR(co_await snapshot_.load_transactions());
     DCFS_CO_RETURN_IF_ERROR(co_await snapshot_.visit_entries(std::bind_front(&NamespaceAuditor::add_entry, this)));
+    if (recovered_shards_.empty() && last_referenced_shard_ >= shard_count_) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "names refer to metadata shard {0}, which the manager does not know. Start its servers, or "
+                           "if it is lost, set metadata.shards to {1}",
+                           last_referenced_shard_, last_referenced_shard_ + 1);
+    }
     std::ranges::sort(file_targets_);
     is_target_found_.resize(file_targets_.size());
     DCFS_CO_RETURN_IF_ERROR(co_await snapshot_.visit_inodes(std::bind_front(&NamespaceAuditor::check_inode, this)));
@@ -59,6 +65,7 @@ class NamespaceAuditor {
   };
 
   void add_entry(const Link& link, const proto::EntryRecord& entry) {
+    last_referenced_shard_ = std::max(last_referenced_shard_, get_owner_shard(entry.inode_id()));
     if (link.directory == kTrashInode && S_ISDIR(entry.file_type())) trash_entries_[link.name] = entry;
     if (S_ISDIR(entry.file_type())) {
       directories_[entry.inode_id()].links.push_back(link);
@@ -205,6 +212,8 @@ class NamespaceAuditor {
   }
 
   NamespaceSnapshot snapshot_;
+  const size_t shard_count_;
+  ShardId last_referenced_shard_ = 0;
   const std::set<ShardId> recovered_shards_;
   std::vector<InodeId> file_targets_;  // Of every entry that is not a directory.
   std::vector<bool> is_target_found_;

@@ -24,6 +24,7 @@ Task<Result<std::set<ShardId>>> list_unrepaired_shards(std::span<const RemoteExp
 // with two names, cycles, and trash entries without a record. Transactions that are decided count as finished. Where
 // there is a choice, a shard outside `recovered_shards` is right. It needs 8 bytes of memory for each file, and the
 // names of all directories.
+// Without `recovered_shards`, it fails if an entry refers to a shard that `shards` lacks, which may still return.
 Task<Result<std::vector<Repair>>> audit_namespace(std::span<const RemoteExport> shards,
                                                   std::set<ShardId> recovered_shards);
 

@@ -69,6 +69,12 @@ Task<Result<std::vector<TrashClient::Entry>>> TrashClient::wait_for_purges(Volum
   for (uint32_t poll_count = 0;; ++poll_count) {
     DCFS_CO_ASSIGN_OR_RETURN(std::vector<Entry> entries, co_await list_entries(volume_id));
     std::erase_if(entries, [&](const Entry& entry) { return !ids.contains(entry.id()); });
+    for (const Entry& entry : entries) {
+      if (entry.record().state() != proto::TrashRecord::RETAINED) continue;
+      co_return make_error(ErrorCode::kStaleVersion,
+                           "a recovery has stopped the purge of entry {}, which may now have files that were in use",
+                           entry.id());
+    }
     if (std::ranges::none_of(entries, is_purging) || get_time() >= deadline) co_return entries;
     co_await sleep_for(timeouts::get_backoff_delay(poll_count));
   }

@@ -22,7 +22,8 @@ class TrashClient {
   Task<Status> restore_entry(VolumeId volume_id, std::string id, std::string path);
   // The purge continues in the background.
   Task<Status> start_purge(VolumeId volume_id, std::string id);
-  // Returns the entries among `ids` that remain once none is being purged, or at `deadline`.
+  // Returns the entries among `ids` that remain once none is being purged, or at `deadline`. Fails if a recovery has
+  // stopped one of the purges.
   Task<Result<std::vector<Entry>>> wait_for_purges(VolumeId volume_id, std::set<std::string> ids, TimePoint deadline);
 
  private:

@@ -161,6 +161,19 @@ TEST_F(ForgottenShardTest, ItReturnsWithItsServers) {
   EXPECT_TREE();
 }
 
+TEST_F(ForgottenShardTest, FsckKeepsTheEntriesThatLeadToIt) {
+  ASSERT_NO_FATAL_FAILURE(grow_cluster());
+  const std::vector<ServerId> voters = fixture.list_voters(get_raft_group_of_shard(2));
+  fixture.crash_servers(voters);
+  fixture.erase_stores(fixture.list_running_servers(), "0-");
+  ASSERT_OK(fixture.restore());
+  fixture.run_for(30s);
+  EXPECT_THAT(fixture.run_fsck().errors, Contains(HasSubstr("metadata shard 2, which the manager does not know")));
+  fixture.start_servers(voters);
+  ASSERT_NO_FATAL_FAILURE(wait_for_third_shard());
+  EXPECT_TREE();
+}
+
 TEST_F(ForgottenShardTest, NoEmptyShardReplacesItWhileItsServersAreUnknown) {
   ASSERT_NO_FATAL_FAILURE(grow_cluster());
   fixture.crash_servers({12, 13, 14, 15, 16, 17});

@@ -93,6 +93,9 @@ TEST_P(TrashRecoveryTest, ARecoveryStopsThePurgeOfATreeThatItRollsBack) {
   ASSERT_EQ(restore().get_message(), "");
   EXPECT_THAT(output, HasSubstr("whose purge was stopped"));
   run_for(30s);
+  EXPECT_THAT(
+      call_trash(&TrashClient::wait_for_purges, volume, std::set{id}, TimePoint::max()).get_status().get_message(),
+      HasSubstr("a recovery has stopped the purge"));
   restore_entry(id, run);
   expect_tree();
 }
