@@ -180,6 +180,48 @@ TEST_F(ParallelCheckTest, AQuickCheckReportsTheCorruptionThatTheServersKnow) {
   EXPECT_EQ(run_check().unavailable_stripe_count, unavailable_stripe_count);
 }
 
+// Creates a directory and a file in `source`, moves both to `target`, and removes them there.
+Task<Status> move_new_inodes(FileSystem& files, InodeId source, InodeId target, std::string name) {
+  for (const bool is_directory : {false, true}) {
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await files.create_inode(source, name, {.mode = static_cast<uint32_t>(is_directory ? S_IFDIR : S_IFREG)}));
+    proto::Rename::Request request;
+    request.set_source_directory_id(source);
+    request.set_source_name(name);
+    request.set_target_directory_id(target);
+    request.set_target_name(name);
+    DCFS_CO_RETURN_IF_ERROR(co_await files.rename(std::move(request)));
+    DCFS_CO_RETURN_IF_ERROR(co_await files.remove(target, name, is_directory));
+  }
+  co_return Status();
+}
+
+TEST(NameCheckTest, TransactionsInFlightNeedNoRepair) {
+  RecoveryFixture fixture;
+  std::array<InodeId, 3> directories{};
+  for (ShardId shard = 0; shard < directories.size(); ++shard) {
+    directories[shard] = fixture.resolve_path(fixture.make_directory_on("", shard));
+  }
+  bool is_stopping = false;
+  for (size_t index = 0; index < 6; ++index) {
+    fixture.writer.spawn([&, index](FileSystem& files) -> Task<> {
+      const InodeId target = directories[(index + 1 + index / 3) % 3];
+      while (!is_stopping) {
+        EXPECT_EQ(
+            (co_await move_new_inodes(files, directories[index % 3], target, std::to_string(index))).get_message(), "");
+      }
+    });
+  }
+  for (int count = 0; count < 30; ++count) {
+    const CheckReport report = BackgroundCheck(fixture.cluster, {.is_quick = true}).wait_for_report();
+    EXPECT_THAT(report.name_repairs, IsEmpty());
+    EXPECT_THAT(report.errors, IsEmpty());
+  }
+  is_stopping = true;
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return fixture.writer.is_idle(); }, 1min));
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
 TEST_F(ParallelCheckTest, AStateFileThatIsDamagedOrPrecedesARecoveryIsRefused) {
   ASSERT_NO_FATAL_FAILURE(interrupt_check_halfway());
   set_drive_delay(0s);
