@@ -158,6 +158,8 @@ Status verify_pieces(SimulatedCluster& cluster, SimulatedClient& administrator) 
   if (report.corrected_usage_count > 0) {
     return make_error(ErrorCode::kInternal, "{} usage records were wrong", report.corrected_usage_count);
   }
+  if (!report.name_repairs.empty())
+    return {ErrorCode::kCorruption, "fsck repaired a name: " + report.name_repairs.back()};
   if (report.is_clean()) return {};
   return make_error(ErrorCode::kCorruption,
                     "P4: the check of a healthy cluster found {} missing, {} corrupt and {} unreachable pieces, {} "
