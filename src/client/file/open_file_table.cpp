@@ -282,7 +282,13 @@ Task<> OpenFileTable::refresh_size(InodeId inode) {
 Task<> OpenFileTable::correct_size(InodeId inode) {
   const std::shared_ptr<OpenFile> file = find_file(inode);
   if (!file) co_return;
-  std::ignore = co_await get_attributes(inode, RemoteWrites::kIncluded);
+  // get_attributes() keeps a known size that has changed during its request, even if the result shows a loss.
+  for (bool is_outdated = true; is_outdated;) {
+    const FileSize initial_size = file->size_watch.get_known_size();
+    const Result<proto::Attributes> attributes = co_await get_attributes(inode, RemoteWrites::kIncluded);
+    is_outdated = attributes.is_ok() &&
+                  FileSize::from_proto(*attributes) < std::min(initial_size, file->size_watch.get_known_size());
+  }
   if (has_kernel_cache()) co_await pages_.get_kernel()->update_size(inode);
 }
 

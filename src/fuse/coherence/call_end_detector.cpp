@@ -23,6 +23,12 @@ constexpr Duration kMaxGap = timeouts::kNoProgressTimeout * 4 / 5;
 
 }  // namespace
 
+CallEndDetector CallEndDetector::create_for_reply(pid_t thread, ThreadStatus (*get_status)(uint64_t)) {
+  CallEndDetector detector({.thread_id = static_cast<uint64_t>(thread), .get_thread_status = get_status}, 0);
+  detector.waits_for_starved_thread_ = true;
+  return detector;
+}
+
 Duration CallEndDetector::get_check_delay() const {
   const Duration first_delay = kMaxFirstCheckDelay * std::min(length_, kLongRequestLength) / kLongRequestLength;
   return was_in_call_ ? kCheckInterval : std::max(first_delay, 2 * kCheckInterval);
@@ -37,7 +43,8 @@ bool CallEndDetector::check_call_ended(bool are_requests_delayed, bool is_blocke
                           (thread.state == kUninterruptible && !is_blocked_outside_call &&
                            (call_.has_max_length || gap < kMaxUninterruptibleGap)) ||
                           (thread.state != kExited && call_.will_continue);
-  const bool is_in_call = (is_stalled && gap < kMaxGap) || (are_requests_delayed && gap < kMaxGap / 2);
+  const bool has_timeout = !waits_for_starved_thread_ || !thread.is_runnable_with_cpu_time();
+  const bool is_in_call = (is_stalled && (gap < kMaxGap || !has_timeout)) || (are_requests_delayed && gap < kMaxGap / 2);
   // It takes two checks in a row. At the first, the thread may sleep because it has just queued its next request, or
   // did so while this process was paused.
   return std::exchange(was_in_call_, is_in_call) == false && !is_in_call;

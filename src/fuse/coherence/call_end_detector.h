@@ -12,6 +12,8 @@ class CallEndDetector {
  public:
   // `length` is that of the request that has just had its reply.
   CallEndDetector(const CallContinuation& call, uint64_t length) : call_(call), length_(length) {}
+  // For a thread that will change the kernel's caches when it next runs. No timeout ends the wait while it is runnable.
+  static CallEndDetector create_for_reply(pid_t thread, ThreadStatus (*get_status)(uint64_t) = get_thread_status);
 
   // Sleeps until the next check is due.
   Task<> wait_for_check() const { return sleep_for(get_check_delay()); }
@@ -26,6 +28,7 @@ class CallEndDetector {
   const CallContinuation call_;
   const uint64_t length_;
   const TimePoint reply_time_ = get_time();
+  bool waits_for_starved_thread_ = false;
   std::optional<Duration> initial_cpu_time_;  // Of the thread, when it was first seen runnable.
   std::optional<bool> was_in_call_;           // At the last check.
 };

@@ -39,10 +39,11 @@ Task<> PaddedPages::wait_for_readers() {
     return status.state == kExited;
   });
   const TimePoint deadline = get_time() + timeouts::kSessionTerm;
-  while (!initial_cpu_times.empty() && get_time() < deadline) {
+  while (!initial_cpu_times.empty()) {
     co_await sleep_for(kCheckInterval);
-    std::erase_if(initial_cpu_times, [](const auto& entry) {
+    std::erase_if(initial_cpu_times, [deadline](const auto& entry) {
       const ThreadStatus status = get_thread_status(entry.first);
+      if (!status.is_runnable_with_cpu_time() && get_time() >= deadline) return true;
       return status.state != kRunnable || status.cpu_time - entry.second > kMaxCpuTimeBeforeSizeRead;
     });
   }

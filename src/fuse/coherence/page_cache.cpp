@@ -105,9 +105,11 @@ Task<> PageCache::prepare_unversioned_reply(proto::Attributes& attributes) {
 
 Task<> PageCache::prepare_attribute_reply(InodeId inode) {
   if ((file_system_.has_writable_pages(inode) || sizes_.has_writer(inode)) && !sizes_.may_need_lowering(inode))
-    invalidate_attributes(channel_.get_descriptor(), inode);  // It cannot block while the request uses the inode.
+    discard_attribute_reply(inode);
   co_return;
 }
+
+void PageCache::discard_attribute_reply(InodeId inode) { invalidate_attributes(channel_.get_descriptor(), inode); }
 
 Task<> PageCache::shut_down() {
   is_shut_down_ = true;

@@ -33,6 +33,8 @@ class PageCache : public KernelCache {
   Task<> prepare_unversioned_reply(proto::Attributes& attributes);
   // For a reply to GETATTR: makes the kernel pass it to the caller without applying it.
   Task<> prepare_attribute_reply(InodeId inode);
+  // The same for any file. It cannot block while the request uses the inode.
+  void discard_attribute_reply(InodeId inode);
 
   // Refuses further reads, writes back all dirty pages, and drops the pages of all open files.
   Task<> shut_down();

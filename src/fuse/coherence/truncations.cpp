@@ -29,8 +29,7 @@ Task<> Truncations::prepare(InodeId inode, pid_t thread) {
 
 // A truncation can fail before its request.
 Task<> Truncations::expire_preparation(InodeId inode, pid_t thread, std::weak_ptr<void> block) {
-  CallEndDetector detector(
-      {.thread_id = static_cast<uint64_t>(thread), .get_thread_status = get_status_ignoring_lock_wait}, 0);
+  CallEndDetector detector = CallEndDetector::create_for_reply(thread, get_status_ignoring_lock_wait);
   do {
     co_await detector.wait_for_check();
     if (block.expired()) co_return;

@@ -204,6 +204,8 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
     if (auto removed = state_.ownerships.find_as_removed(node)) result = *std::move(removed);
   }
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
+  // A larger size that is announced during the request may be that of writes that were lost before it began.
+  const uint64_t confirmed_size = attributes.size();
   if (S_ISDIR(attributes.mode())) co_await timeouts.wait_for_outdated_entries(node, attributes);
   if (const auto count = link_removals_.find_required_count(attributes, request.get_caller().pid)) {
     // These need the size in the kernel, and show no count. stat(2) takes that even from a discarded reply.
@@ -218,6 +220,9 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   if (const auto cached = is_notifier ? state_.ownerships.find_as_removed(node) : std::nullopt) {
     attributes.set_modification_time_ns(cached->modification_time_ns());
   }
+  // SEEK_END and cached reads use the kernel's size instead of that in the reply.
+  if (file.fh != 0 && confirmed_size < state_.sizes.get_size(inode)) co_await file_system_.correct_known_size(inode);
+  if (file.fh != 0 && state_.sizes.may_need_lowering(inode)) co_await state_.sizes.update(inode);
   co_await (is_notifier ? state_.pages.prepare_entry_reply(attributes) : state_.pages.prepare_attribute_reply(inode));
   // Each attempt makes the kernel discard this reply, and SEEK_END then uses the cached size. It excludes writes.
   if (file.fh != 0) co_await state_.sizes.wait_for_lowering(inode);
@@ -228,6 +233,10 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   if (!is_notifier) raised_size = co_await state_.sizes.increase_kernel_size(inode, /*precedes_reply=*/true);
   if (file.fh != 0) state_.sizes.record_page_reader(inode, request.get_caller().pid);
   if (node == inode) state_.sizes.prepare_reply(attributes, request.get_caller().pid, raised_size);
+  if (!is_notifier && file.fh == 0 && confirmed_size < attributes.size()) {
+    state_.pages.discard_attribute_reply(inode);
+    attributes.set_size(confirmed_size);
+  }
   state_.ownerships.record_reply(node, attributes);
   const bool is_cacheable = cacheable_version == attributes.version() && !state_.nested_mounts.needs_each_walk(node);
   request.reply_attributes(

@@ -18,6 +18,9 @@ namespace dcfs::fuse {
 struct ThreadStatus {
   enum class State : uint8_t { kRunnable, kUninterruptible, kSleeping, kExited };
 
+  // On a kernel without CONFIG_SCHED_INFO, `cpu_time` stays 0, and so cannot tell a starved thread from a busy one.
+  bool is_runnable_with_cpu_time() const { return state == State::kRunnable && cpu_time > Duration::zero(); }
+
   State state = State::kSleeping;
   Duration cpu_time{};
 };
