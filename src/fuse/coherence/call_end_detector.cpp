@@ -44,7 +44,8 @@ bool CallEndDetector::check_call_ended(bool are_requests_delayed, bool is_blocke
                            (call_.has_max_length || gap < kMaxUninterruptibleGap)) ||
                           (thread.state != kExited && call_.will_continue);
   const bool has_timeout = !waits_for_starved_thread_ || !thread.is_runnable_with_cpu_time();
-  const bool is_in_call = (is_stalled && (gap < kMaxGap || !has_timeout)) || (are_requests_delayed && gap < kMaxGap / 2);
+  const bool is_in_call =
+      (is_stalled && (gap < kMaxGap || !has_timeout)) || (are_requests_delayed && gap < kMaxGap / 2);
   // It takes two checks in a row. At the first, the thread may sleep because it has just queued its next request, or
   // did so while this process was paused.
   return std::exchange(was_in_call_, is_in_call) == false && !is_in_call;
