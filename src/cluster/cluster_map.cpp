@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "cluster/racks.h"
 #include "common/log.h"
 
 #include <boost/algorithm/string.hpp>
@@ -36,10 +37,16 @@ bool ClusterMap::is_group_writable(const proto::GroupRecord& group) const {
   if (is_superseded() || group.epoch() < first_epoch_) return false;
   // A raised parity count applies at once, before the manager has closed the older groups.
   if (group.parity_count() < settings_.parity_piece_count) return false;
-  return std::ranges::all_of(group.drive_ids(), [&](DriveId drive) {
+  const auto accepts_writes = [&](DriveId drive) {
     const auto* record = drives_.find(drive);
     return record != nullptr && record->state() == proto::UP && record->accepts_writes();
-  });
+  };
+  if (!std::ranges::all_of(group.drive_ids(), accepts_writes)) return false;
+  if (settings_.max_pieces_per_rack == 0) return true;
+  // So does the rack limit.
+  const auto get_server = [&](DriveId drive) -> const proto::ServerRecord& { return *find_server_of_drive(drive); };
+  return std::ranges::all_of(group.drive_ids(), [&](DriveId drive) { return find_server_of_drive(drive); }) &&
+         get_max_members_per_rack(group, get_server) <= settings_.max_pieces_per_rack;
 }
 
 bool ClusterMap::add_generation(RaftGroupId raft_group, uint64_t first_term) {

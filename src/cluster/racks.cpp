@@ -20,7 +20,7 @@ uint64_t get_rack(const proto::ServerRecord& server) {
 uint32_t get_max_stripe_width(const ClusterMap& map) {
   const ClusterSettings& settings = map.get_settings();
   if (settings.max_pieces_per_rack == 0) return UINT32_MAX;
-  return collect_racks(settings, map.get_servers().get_records()).get_usable_width(settings.parity_piece_count);
+  return collect_racks(settings, map.get_servers().get_records()).get_max_width();
 }
 
 Status check_rack_settings(const ClusterSettings& settings, const std::map<ServerId, proto::ServerRecord>& servers) {

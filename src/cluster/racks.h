@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <vector>
 
 #include "cluster/cluster_map.h"
 #include "placement/rack_set.h"
@@ -15,6 +17,19 @@ inline constexpr Feature kPlacementRacks{4};
 
 // Returns a number that is equal for exactly the servers of one rack. A server that names none is a rack of its own.
 uint64_t get_rack(const proto::ServerRecord& server);
+
+// Returns the largest number of members that `group` has in one rack. `get_server` maps a drive id to its server.
+uint32_t get_max_members_per_rack(const proto::GroupRecord& group, const auto& get_server) {
+  if (std::ranges::none_of(group.drive_ids(), &proto::ServerRecord::has_placement_rack, get_server)) return 1;
+  std::vector<uint64_t> racks;
+  racks.reserve(group.drive_ids_size());
+  uint32_t max_count = 0;
+  for (const DriveId drive : group.drive_ids()) {
+    racks.push_back(get_rack(get_server(drive)));
+    max_count = std::max<uint32_t>(max_count, std::ranges::count(racks, racks.back()));
+  }
+  return max_count;
+}
 
 // Returns the racks, without capacities, of the `servers` that are neither draining nor removed.
 placement::RackSet collect_racks(const ClusterSettings& settings,

@@ -274,7 +274,8 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
                                  totals.uncounted_group_count > 0 || membership_.get_detector().has_overdue_server());
   status.set_health(monitor_.get_worst_health(/*assumes_full_groups=*/!are_losses_counted));
   // An unreported slot may have damaged pieces, and a silent server may be lost.
-  if (status.is_counting_stripes()) status.set_health(std::max(status.health(), proto::GetClusterStatus::DEGRADED));
+  if (status.is_counting_stripes() || has_correctable_stripes(totals, topology_))
+    status.set_health(std::max(status.health(), proto::GetClusterStatus::DEGRADED));
   if (const auto capacity = space_.get_capacity(); capacity.is_ok()) {
     status.set_usable_bytes(capacity->total_bytes());
     status.set_available_bytes(capacity->available_bytes());

@@ -72,9 +72,7 @@ std::vector<DriveId> GroupTable::choose_members(uint32_t width, std::span<const 
   while (members.size() < width) {
     DriveId best_drive = 0;
     double best_cost = 0;
-    std::vector<DriveId> sample = sample_drives(candidates, members, random);
-    if (sample.empty()) sample = sample_drives(candidates, members, random, RackLimit::kIgnored);
-    for (const DriveId drive : sample) {
+    for (const DriveId drive : sample_drives(candidates, members, random)) {
       const double cost = get_joining_cost(drive, members);
       if (best_drive != 0 && cost >= best_cost) continue;
       best_drive = drive;

@@ -31,9 +31,8 @@ class GroupTable {
   void set_group(GroupId group, std::span<const DriveId> members, int64_t weight = 1);
   int64_t get_weight(GroupId group) const { return group < groups_.size() ? groups_[group].weight : 0; }
 
-  // Returns `width` of the `candidates` in distinct domains, or nothing if they span too few. Each new group takes the
-  // drives with the fewest memberships, so consecutive groups share few drives. It exceeds the rack limit only if the
-  // candidates leave no choice.
+  // Returns `width` of the `candidates` in distinct domains and within the rack limit, or nothing if they span too few.
+  // Each new group takes the drives with the fewest memberships, so consecutive groups share few drives.
   std::vector<DriveId> choose_members(uint32_t width, std::span<const DriveId> candidates,
                                       std::mt19937_64& random) const;
   // Returns a random sample of the `candidates` that can join `members`. It is empty only if there are none.

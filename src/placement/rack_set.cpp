@@ -1,7 +1,9 @@
 #include "placement/rack_set.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
+#include <tuple>
 
 #include "placement/table_shape.h"
 
@@ -29,10 +31,6 @@ uint32_t RackSet::get_max_width_without_rack() const {
   return get_max_width() - lost_count;
 }
 
-uint32_t RackSet::get_usable_width(uint32_t parity_count) const {
-  return std::min(count_domains(), std::max(get_max_width(), parity_count + 1));
-}
-
 uint32_t RackSet::get_group_width(uint32_t data_count, uint32_t parity_count) const {
   const uint32_t width = placement::get_group_width(data_count, parity_count, count_domains());
   return max_pieces_per_rack_ == 0 ? width : std::clamp(get_max_width_without_rack(), parity_count + 1, width);
@@ -55,18 +53,60 @@ std::vector<uint64_t> RackSet::list_domain_capacities() const {
   return capacities;
 }
 
-std::vector<uint64_t> RackSet::list_piece_capacities() const {
-  std::vector<uint64_t> capacities;
-  for (const auto& [rack, domains] : racks_)
-    capacities.insert(capacities.end(), max_pieces_per_rack_, sum_capacity(rack) / max_pieces_per_rack_);
-  return capacities;
+// If each slot has `slot_bytes`, a domain takes at most one slot, and a rack at most its limit. Each iteration lowers
+// `slot_bytes` to what the domains and racks below those bounds can hold of the remaining slots.
+uint64_t RackSet::compute_placeable_bytes(uint32_t width, bool spares_rack) const {
+  struct Share {
+    uint64_t whole_slot_count = 0;
+    uint64_t other_bytes = 0;
+  };
+  if (width == 0) return 0;
+  uint64_t slot_bytes = 0;
+  for (const uint64_t rack : std::views::keys(racks_)) slot_bytes += sum_capacity(rack);
+  slot_bytes /= width;
+  const auto get_bytes = [&](const Share& share) { return share.whole_slot_count * slot_bytes + share.other_bytes; };
+  while (true) {
+    Share total;
+    Share largest;
+    for (const auto& [rack, domains] : racks_) {
+      Share share;
+      for (const uint64_t bytes : std::views::values(domains)) {
+        share.whole_slot_count += bytes >= slot_bytes;
+        share.other_bytes += bytes >= slot_bytes ? 0 : bytes;
+      }
+      share = std::ranges::min(Share{get_max_piece_count(domains), 0}, share, {}, get_bytes);
+      total = {total.whole_slot_count + share.whole_slot_count, total.other_bytes + share.other_bytes};
+      if (spares_rack) largest = std::ranges::max(largest, share, {}, get_bytes);
+    }
+    total = {total.whole_slot_count - largest.whole_slot_count, total.other_bytes - largest.other_bytes};
+    if (get_bytes(total) >= width * slot_bytes) return width * slot_bytes;
+    slot_bytes = total.other_bytes / (width - total.whole_slot_count);
+  }
 }
 
 RackSet RackSet::exclude_largest_rack() const {
-  RackSet survivors = *this;
-  if (racks_.empty()) return survivors;
-  survivors.racks_.erase(
+  if (racks_.empty()) return *this;
+  return exclude_rack(
       std::ranges::max(std::views::keys(racks_), {}, [&](uint64_t rack) { return sum_capacity(rack); }));
+}
+
+RackSet RackSet::exclude_rack(uint64_t rack) const {
+  RackSet survivors = *this;
+  survivors.racks_.erase(rack);
+  return survivors;
+}
+
+RackSet RackSet::exclude_largest_domains(uint32_t domain_count, uint32_t min_width) const {
+  std::vector<std::tuple<uint64_t, uint64_t, uint64_t>> ranking;
+  for (const auto& [rack, domains] : racks_) {
+    for (const auto& [domain, bytes] : domains) ranking.emplace_back(bytes, rack, domain);
+  }
+  std::ranges::sort(ranking, std::greater{});
+  RackSet survivors = *this;
+  for (const auto& [bytes, rack, domain] : std::views::take(ranking, domain_count)) {
+    survivors.racks_[rack].erase(domain);
+    if (survivors.get_max_width() < min_width) survivors.add_capacity(rack, domain, bytes);
+  }
   return survivors;
 }
 

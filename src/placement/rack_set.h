@@ -17,23 +17,29 @@ class RackSet {
 
   // Returns the width of the widest stripe that obeys the limit.
   uint32_t get_max_width() const;
-  // The same, except that the narrowest stripe may exceed the limit, so that too few racks never stop writes.
-  uint32_t get_usable_width(uint32_t parity_count) const;
   // Like the free function of that name, but the groups also fit without any one rack.
   uint32_t get_group_width(uint32_t data_count, uint32_t parity_count) const;
   // True if there is a limit, and stripes of `width` pieces can obey it without any one rack.
   bool can_spare_rack(uint32_t width) const;
 
   std::vector<uint64_t> list_domain_capacities() const;
-  // Divides each rack's capacity into one equal part for each piece of a stripe that it may take. Requires a limit.
-  std::vector<uint64_t> list_piece_capacities() const;
+  // Returns the raw bytes that fit as stripes of `width` pieces which obey the limit.
+  uint64_t get_placeable_bytes(uint32_t width) const { return compute_placeable_bytes(width, /*spares_rack=*/false); }
+  // Returns the minimum of that over the losses of each one rack.
+  uint64_t get_placeable_bytes_without_rack(uint32_t width) const {
+    return compute_placeable_bytes(width, /*spares_rack=*/true);
+  }
   // Returns a copy without the rack that has the most capacity.
   RackSet exclude_largest_rack() const;
+  RackSet exclude_rack(uint64_t rack) const;
+  // Returns a copy without the `domain_count` largest domains, or without fewer so that `min_width` pieces still fit.
+  RackSet exclude_largest_domains(uint32_t domain_count, uint32_t min_width) const;
 
  private:
   using DomainCapacities = std::map<uint64_t, uint64_t>;
 
   uint32_t count_domains() const;
+  uint64_t compute_placeable_bytes(uint32_t width, bool spares_rack) const;
   uint64_t sum_capacity(uint64_t rack) const;
   uint32_t get_max_piece_count(const DomainCapacities& rack) const;
   uint32_t get_max_width_without_rack() const;

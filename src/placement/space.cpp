@@ -33,14 +33,7 @@ SpaceBudget::SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t d
   const uint32_t rack_width = racks.get_group_width(data_count, parity_count);
   const bool reserves_rack = racks.can_spare_rack(rack_width);
   if (reserves_rack) group_width_ = rack_width;
-  const RackSet surviving_racks = racks.exclude_largest_rack();
-  const std::vector<uint64_t> rack_survivors = surviving_racks.list_domain_capacities();
-  // Nothing narrows stripes because racks are unequal, so only the width of new groups counts for these two bounds.
-  const auto get_rack_bound = [&](const RackSet& set) {
-    return reserves_rack ? get_placeable_bytes(set.list_piece_capacities(), group_width_) : UINT64_MAX;
-  };
-  const uint64_t all_racks_bytes = get_rack_bound(racks);
-  const uint64_t surviving_racks_bytes = get_rack_bound(surviving_racks);
+  new_group_width_ = rack_width;
   // Less capacity never holds more, so the worst loss is that of the largest domains. No reserve helps against a loss
   // that leaves too few for the narrowest stripe.
   const std::vector<uint64_t> sorted = sort_descending(domain_capacities);
@@ -52,13 +45,13 @@ SpaceBudget::SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t d
   reserves_narrowing_ = survivor_count > 2 * parity_count;
   for (uint32_t width = parity_count + 1; width <= group_width_; ++width) {
     uint64_t survivor_bytes = get_placeable_bytes(survivors, clamp_width(width, survivors));
-    if (reserves_rack)
-      survivor_bytes = std::min({survivor_bytes, surviving_racks_bytes, get_placeable_bytes(rack_survivors, width)});
+    if (reserves_rack) survivor_bytes = std::min(survivor_bytes, racks.get_placeable_bytes_without_rack(width));
     raw_limits_[width] = max_fill * survivor_bytes;
     if (raw_limits_[width] * get_data_fraction(width) <= total_bytes_) continue;
     total_bytes_ = raw_limits_[width] * get_data_fraction(width);
+    if (reserves_rack) new_group_width_ = width;
     const uint64_t usable_raw_bytes =
-        std::min(all_racks_bytes, get_placeable_bytes(sorted, clamp_width(width, sorted)));
+        reserves_rack ? racks.get_placeable_bytes(width) : get_placeable_bytes(sorted, clamp_width(width, sorted));
     max_domain_raw_bytes_ = usable_raw_bytes / clamp_width(width, sorted);
     fill_limit_ = raw_limits_[width] / usable_raw_bytes;
   }
@@ -96,11 +89,11 @@ double SpaceBudget::get_raw_growth(const ShapeUsage& shape, uint32_t width) cons
   return std::max(0.0, shape.data_bytes + parity_count_ * bytes_per_parity_piece - shape.raw_bytes);
 }
 
-double SpaceBudget::get_writable_bytes(std::span<const uint64_t> domain_free_bytes) const {
+double SpaceBudget::get_writable_bytes(const RackSet& free_space) const {
   double writable_bytes = 0;
-  const uint32_t max_width = std::max(parity_count_ + 1, clamp_width(group_width_, domain_free_bytes));
-  for (uint32_t width = parity_count_ + 1; width <= max_width; ++width) {
-    const uint64_t raw_bytes = get_placeable_bytes(domain_free_bytes, clamp_width(width, domain_free_bytes));
+  const uint32_t max_width = free_space.get_max_width();
+  for (uint32_t width = parity_count_ + 1; width <= std::clamp(max_width, parity_count_ + 1, group_width_); ++width) {
+    const uint64_t raw_bytes = free_space.get_placeable_bytes(std::min(width, max_width));
     writable_bytes = std::max(writable_bytes, raw_bytes * get_data_fraction(width));
   }
   return writable_bytes;

@@ -34,8 +34,7 @@ void RackLimitEnforcer::plan_changes(StateUpdate& update) {
     const GroupAssessment& assessment = view_.monitor.get_assessment(id);
     // The shards rewrite the stripes of such a group, so a move would be wasted.
     const bool is_too_wide = assessment.width > view_.topology.max_group_width;
-    if (assessment.max_members_per_rack <= settings.max_pieces_per_rack || is_too_wide ||
-        !is_group_movable(view_, id, update)) {
+    if (!assessment.is_misplaced || is_too_wide || !is_group_movable(view_, id, update)) {
       continue;
     }
     ++attempt_count;
@@ -83,12 +82,21 @@ void RackLimitEnforcer::start_move(GroupId id, StateUpdate& update) {
 std::optional<DriveId> RackLimitEnforcer::choose_destination(const proto::GroupRecord& group, uint32_t slot,
                                                              std::span<const DriveId> other_members) {
   const uint64_t slot_bytes = view_.monitor.sum_reported_bytes(group.id(), group.drive_ids(slot));
-  std::vector<DriveId> sample = view_.table.sample_drives(view_.topology.writable_drives, other_members, get_random());
-  std::erase_if(sample, [&](DriveId drive) {
-    const IncomingSlots& slots = incoming_slots_[drive];
-    return std::ranges::count(group.drive_ids(), drive) > 0 || slots.count >= kMaxMovesPerDrive ||
-           slots.bytes + slot_bytes > view_.space.get_unreserved_bytes(drive);
-  });
+  const auto sample_destinations = [&](std::span<const DriveId> candidates, bool may_use_reserve) {
+    std::vector<DriveId> sample = view_.table.sample_drives(candidates, other_members, get_random());
+    std::erase_if(sample, [&](DriveId drive) {
+      const uint64_t free_bytes =
+          may_use_reserve ? view_.space.get_rebuild_capacity(drive) : view_.space.get_unreserved_bytes(drive);
+      return std::ranges::count(group.drive_ids(), drive) > 0 ||
+             (may_use_reserve && view_.state.get_drive(drive).is_on_probation()) ||
+             incoming_slots_[drive].bytes + slot_bytes > free_bytes;
+    });
+    return sample;
+  };
+  std::vector<DriveId> sample = sample_destinations(view_.topology.writable_drives, /*may_use_reserve=*/false);
+  // The move restores redundancy, so like a rebuild it may fill a drive that takes no new stripes.
+  if (sample.empty()) sample = sample_destinations(view_.topology.up_drives, /*may_use_reserve=*/true);
+  std::erase_if(sample, [&](DriveId drive) { return incoming_slots_[drive].count >= kMaxMovesPerDrive; });
   if (sample.empty()) return std::nullopt;
   return std::ranges::min(sample, {},
                           [&](DriveId drive) { return view_.table.get_joining_cost(drive, other_members); });

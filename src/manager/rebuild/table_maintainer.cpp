@@ -50,6 +50,7 @@ uint64_t count_writable_groups(const ClusterView& view, uint32_t min_width) {
 
 void TableMaintainer::plan_changes(bool is_balanced, bool is_usage_known, StateUpdate& update) {
   const Topology& topology = view_.topology;
+  close_misplaced_groups(update);
   const GroupCounts group_counts = count_groups();
   const bool is_short = group_counts.full_width_count < kMinTableFraction * topology.target_group_count;
   const bool is_new_table =
@@ -119,7 +120,9 @@ uint64_t TableMaintainer::reopen_groups(uint64_t count, uint32_t width, StateUpd
   GroupId id = view_.state.get_group_count();
   for (size_t step = 0; step < kSweepBatchSize && id > 0 && reopened_count < count && !update.is_full(); ++step, --id) {
     const GroupAssessment& assessment = view_.monitor.get_assessment(id);
-    if (assessment.is_open || is_obsolete({assessment.width, assessment.parity_count}, width)) continue;
+    if (assessment.is_open || assessment.is_misplaced ||
+        is_obsolete({assessment.width, assessment.parity_count}, width))
+      continue;
     const ManagerState::Group& group = view_.state.get_group(id);
     if (assessment.slot_bytes > max_slot_bytes || assessment.hidden_slots != 0 || group.has_task() ||
         update.has_group(id) || !std::ranges::all_of(group.record->drive_ids(), is_writable)) {
@@ -129,6 +132,14 @@ uint64_t TableMaintainer::reopen_groups(uint64_t count, uint32_t width, StateUpd
     ++reopened_count;
   }
   return reopened_count;
+}
+
+// Clients before release 0.5.0 do not check the rack limit, but servers refuse their writes to a closed group.
+void TableMaintainer::close_misplaced_groups(StateUpdate& update) const {
+  for (const GroupId id : view_.monitor.get_open_misplaced_groups()) {
+    if (update.is_full()) return;
+    if (!update.has_group(id)) set_closed(id, true, update);
+  }
 }
 
 void TableMaintainer::set_closed(GroupId id, bool is_closed, StateUpdate& update) const {

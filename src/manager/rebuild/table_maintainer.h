@@ -5,7 +5,8 @@
 namespace dcfs::manager {
 
 // Creates groups until the table has its target size and enough of them are writable, and closes those of an obsolete
-// shape, those at the size cap and the surplus. The rebuild planner retires a closed group once it is empty.
+// shape, those above the rack limit, those at the size cap and the surplus. The rebuild planner retires a closed group
+// once it is empty.
 class TableMaintainer {
  public:
   explicit TableMaintainer(const ClusterView& view) : view_(view) {}
@@ -30,6 +31,7 @@ class TableMaintainer {
   int64_t get_max_slot_bytes() const;
   // Reopens up to `count` closed groups that would be writable at `width`, and returns how many.
   uint64_t reopen_groups(uint64_t count, uint32_t width, StateUpdate& update);
+  void close_misplaced_groups(StateUpdate& update) const;
   void set_closed(GroupId id, bool is_closed, StateUpdate& update) const;
   void create_groups(uint64_t count, uint32_t width, StateUpdate& update);
   void create_group(uint32_t width, std::span<const DriveId> candidates, StateUpdate& update);

@@ -10,9 +10,11 @@ uint32_t count_slots(SlotMask slots) { return std::popcount(slots); }
 
 TrafficClass get_traffic_class(const GroupAssessment& assessment) {
   const uint32_t lost_count = count_slots(assessment.unreachable_slots | assessment.unreconciled_slots);
-  if (lost_count >= assessment.parity_count) return TrafficClass::kUrgentRebuild;
+  const bool has_misplaced_stripes = assessment.is_misplaced && assessment.stripes.total > 0;
+  const bool depends_on_one_rack = has_misplaced_stripes && assessment.max_members_per_rack > assessment.parity_count;
+  if (lost_count >= assessment.parity_count || depends_on_one_rack) return TrafficClass::kUrgentRebuild;
   const bool is_incomplete = lost_count > 0 || assessment.damaged_slots != 0 || assessment.has_reachable_holder;
-  return is_incomplete ? TrafficClass::kGentleRebuild : TrafficClass::kMaintenance;
+  return is_incomplete || has_misplaced_stripes ? TrafficClass::kGentleRebuild : TrafficClass::kMaintenance;
 }
 
 bool is_same_assignment(const proto::SlotAssignment& left, const proto::SlotAssignment& right) {

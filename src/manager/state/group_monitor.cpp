@@ -40,20 +40,6 @@ void count_stripes(int64_t stripe_count, uint32_t lost_count, GroupAssessment& a
   assessment.health = std::max(assessment.health, get_health(lost_count, assessment.parity_count));
 }
 
-uint8_t get_max_members_per_rack(const ManagerState& state, const proto::GroupRecord& record) {
-  const auto get_server = [&](DriveId drive) -> const proto::ServerRecord& {
-    return *state.get_drive(drive).server->record;
-  };
-  if (std::ranges::none_of(record.drive_ids(), &proto::ServerRecord::has_placement_rack, get_server)) return 1;
-  std::array<uint64_t, std::numeric_limits<SlotMask>::digits> racks{};
-  uint8_t max_count = 0;
-  for (int slot = 0; slot < record.drive_ids_size(); ++slot) {
-    racks.at(slot) = get_rack(get_server(record.drive_ids(slot)));
-    max_count = std::max<uint8_t>(max_count, std::ranges::count(std::span(racks).first(slot + 1), racks[slot]));
-  }
-  return max_count;
-}
-
 int64_t count_deferred_stripes(const GroupAssessment& assessment) {
   const bool is_deferred =
       std::popcount(assessment.unreachable_slots) > assessment.parity_count && assessment.out_slots == 0;
@@ -79,6 +65,10 @@ void GroupMonitor::observe_change(const proto::StateChange& change) {
     std::erase_if(groups_[record.id() - 1].reports,
                   [&](const SlotReport& report) { return !is_assigned(record, report.slot, report.drive); });
     mark_changed(record.id(), true);
+  }
+  if (const uint64_t limit = state_.get_settings().max_pieces_per_rack;
+      std::exchange(max_pieces_per_rack_, limit) != limit) {
+    for (GroupId group = 1; group <= groups_.size(); ++group) mark_changed(group, true);
   }
   const auto mark_drive = [&](DriveId drive) {
     for (const GroupId group : state_.get_drive(drive).groups) mark_changed(group, true);
@@ -195,6 +185,11 @@ void GroupMonitor::assess_group(GroupId group) {
   } else {
     deferred_groups_.erase(group);
   }
+  if (entry.assessment.is_open && entry.assessment.is_misplaced) {
+    open_misplaced_groups_.insert(group);
+  } else {
+    open_misplaced_groups_.erase(group);
+  }
 }
 
 GroupAssessment GroupMonitor::assess_members(const ManagerState::Group& group) const {
@@ -202,9 +197,11 @@ GroupAssessment GroupMonitor::assess_members(const ManagerState::Group& group) c
   GroupAssessment assessment;
   assessment.width = record.drive_ids_size();
   assessment.parity_count = record.parity_count();
-  assessment.max_members_per_rack = get_max_members_per_rack(state_, record);
+  assessment.max_members_per_rack = get_max_members_per_rack(
+      record, [&](DriveId drive) -> const proto::ServerRecord& { return *state_.get_drive(drive).server->record; });
+  assessment.is_misplaced = max_pieces_per_rack_ > 0 && assessment.max_members_per_rack > max_pieces_per_rack_;
   assessment.is_open = !record.is_closed() && !record.is_retired();
-  assessment.is_writable = assessment.is_open && !group.has_task();
+  assessment.is_writable = assessment.is_open && !group.has_task() && !assessment.is_misplaced;
   for (uint32_t slot = 0; slot < assessment.width; ++slot) {
     const ManagerState::Drive& drive = state_.get_drive(record.drive_ids(slot));
     const SlotMask bit = get_slot_bit(slot);
@@ -325,6 +322,7 @@ void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   counts.stripe_count += sign * assessment.stripes.total;
   counts.raw_bytes += sign * assessment.slot_bytes * assessment.width;
   counts.data_bytes += sign * assessment.data_bytes;
+  if (assessment.is_misplaced) counts.misplaced_stripe_count += sign * assessment.stripes.total;
   if (assessment.is_open) counts.open_count += sign;
   if (assessment.is_writable) counts.writable_count += sign;
 }

@@ -44,6 +44,7 @@ struct GroupAssessment {
   uint8_t width = 0;
   uint8_t parity_count = 0;
   uint8_t max_members_per_rack = 0;
+  bool is_misplaced = false;  // `max_members_per_rack` exceeds layout.max_pieces_per_rack.
   bool is_open = false;
   bool is_writable = false;
   Health health = proto::GetClusterStatus::HEALTHY;
@@ -76,6 +77,7 @@ class GroupMonitor {
   struct ShapeCounts {
     int64_t group_count = 0;
     int64_t stripe_count = 0;
+    int64_t misplaced_stripe_count = 0;  // In groups with GroupAssessment::is_misplaced.
     int64_t open_count = 0;
     int64_t writable_count = 0;
     int64_t raw_bytes = 0;
@@ -132,6 +134,7 @@ class GroupMonitor {
   int64_t sum_reported_bytes(GroupId group, DriveId drive) const;
   // The groups that have stripes in Totals::deferred_stripe_count.
   const std::set<GroupId>& get_deferred_groups() const { return deferred_groups_; }
+  const std::set<GroupId>& get_open_misplaced_groups() const { return open_misplaced_groups_; }
   const Totals& get_totals() const { return totals_; }
   // With `assumes_full_groups`, a group counts as holding stripes whatever the reports say.
   Health get_worst_health(bool assumes_full_groups = false) const;
@@ -181,6 +184,8 @@ class GroupMonitor {
   std::map<GroupId, std::optional<int64_t>> hidden_stripe_counts_;  // Of the groups with hidden slots.
   std::map<GroupId, std::optional<int64_t>> missing_stripe_counts_;
   std::set<GroupId> deferred_groups_;
+  std::set<GroupId> open_misplaced_groups_;
+  uint64_t max_pieces_per_rack_ = state_.get_settings().max_pieces_per_rack;
   bool defers_reports_ = false;
   Totals totals_;
 };

@@ -227,6 +227,8 @@ std::vector<SpaceAllocator::DomainSpace> SpaceAllocator::list_domains(double max
                                     ? properties.capacity_bytes
                                     : get_used_bytes(drive).value_or(mean_fill * properties.capacity_bytes);
     DomainSpace& domain = domains[properties.domain];
+    domain.rack = properties.rack;
+    domain.domain = properties.domain;
     domain.capacity_bytes += properties.capacity_bytes;
     domain.used_bytes += used_bytes;
     // The reference fill rises as far as it must, so the fill limit does not bound a single drive.
@@ -236,16 +238,43 @@ std::vector<SpaceAllocator::DomainSpace> SpaceAllocator::list_domains(double max
   return {spaces.begin(), spaces.end()};
 }
 
-double SpaceAllocator::compute_writable_bytes(double max_fill, uint32_t loss_count) const {
-  std::vector<uint64_t> free_bytes;
-  std::ranges::transform(list_domains(max_fill), std::back_inserter(free_bytes), &DomainSpace::free_bytes);
-  std::ranges::sort(free_bytes);
-  // No space helps against a loss that leaves too few domains for the narrowest stripe.
-  for (; loss_count > 0 && free_bytes.size() > topology_.parity_count + 1; --loss_count) free_bytes.pop_back();
-  return topology_.budget.get_writable_bytes(free_bytes) / data_fraction_;
+placement::RackSet SpaceAllocator::collect_free_space(double max_fill) const {
+  placement::RackSet free_space(state_.get_settings().max_pieces_per_rack);
+  for (const DomainSpace& space : list_domains(max_fill))
+    free_space.add_capacity(space.rack, space.domain, space.free_bytes);
+  return free_space;
 }
 
-uint32_t SpaceAllocator::count_reserved_losses() const {
+double SpaceAllocator::compute_writable_bytes(const placement::RackSet& free_space) const {
+  return topology_.budget.get_writable_bytes(free_space) / data_fraction_;
+}
+
+// No space helps against a loss that leaves too few domains for the narrowest stripe.
+double SpaceAllocator::compute_survivor_bytes() const {
+  const placement::RackSet free_space = collect_free_space(kMaxCreditedFill);
+  const std::set<uint64_t> impaired_domains = list_impaired_domains();
+  const uint32_t min_width = topology_.parity_count + 1;
+  double survivor_bytes = compute_writable_bytes(free_space.exclude_largest_domains(
+      subtract_saturating(topology_.parity_count, impaired_domains.size()), min_width));
+  const uint32_t rack_limit = state_.get_settings().max_pieces_per_rack;
+  if (rack_limit == 0) return survivor_bytes;
+
+  // `other_count` is the number of impaired domains outside the lost rack.
+  const auto apply_rack_loss = [&](const placement::RackSet& other_racks, size_t other_count) {
+    if (rack_limit + other_count > topology_.parity_count || other_racks.get_max_width() < min_width) return;
+    const uint32_t loss_count = topology_.parity_count - rack_limit - other_count;
+    survivor_bytes =
+        std::min(survivor_bytes, compute_writable_bytes(other_racks.exclude_largest_domains(loss_count, min_width)));
+  };
+  apply_rack_loss(free_space.exclude_largest_rack(), impaired_domains.size());
+  std::map<uint64_t, size_t> impaired_counts;  // By rack.
+  for (const uint64_t domain : impaired_domains) ++impaired_counts[topology_.domain_racks.at(domain)];
+  for (const auto& [rack, count] : impaired_counts)
+    apply_rack_loss(free_space.exclude_rack(rack), impaired_domains.size() - count);
+  return survivor_bytes;
+}
+
+std::set<uint64_t> SpaceAllocator::list_impaired_domains() const {
   const auto lost_domains = std::views::keys(topology_.lost_capacities);
   std::set<uint64_t> impaired_domains(lost_domains.begin(), lost_domains.end());
   for (const placement::DriveProperties& drive : topology_.drives) {
@@ -254,16 +283,33 @@ uint32_t SpaceAllocator::count_reserved_losses() const {
         is_excluded_by_maintenance(drive.id))
       impaired_domains.insert(drive.domain);
   }
-  return subtract_saturating(topology_.parity_count, impaired_domains.size());
+  return impaired_domains;
+}
+
+uint32_t SpaceAllocator::count_down_domains() const {
+  std::set<uint64_t> up_domains;
+  for (const DriveId drive : topology_.up_drives) up_domains.insert(topology_.drives[drive - 1].domain);
+  placement::RackSet down_domains(state_.get_settings().max_pieces_per_rack);
+  for (const auto& [domain, bytes] : topology_.domain_capacities) {
+    if (!up_domains.contains(domain)) down_domains.add_capacity(topology_.domain_racks.at(domain), domain, bytes);
+  }
+  return down_domains.get_max_width();
 }
 
 double SpaceAllocator::compute_reference_fill() const {
-  std::vector<double> fills;
-  std::ranges::transform(list_domains(/*max_fill=*/1), std::back_inserter(fills),
-                         [](const DomainSpace& domain) { return domain.used_bytes / domain.capacity_bytes; });
-  std::ranges::sort(fills);
-  const size_t width = std::min<size_t>(topology_.group_width, fills.size());
-  return std::max(compute_mean_fill(), width == 0 ? 0 : fills[width - 1]);
+  const auto get_fill = [](const DomainSpace& space) { return space.used_bytes / space.capacity_bytes; };
+  std::vector<DomainSpace> domains = list_domains(/*max_fill=*/1);
+  std::ranges::sort(domains, {}, get_fill);
+  placement::RackSet emptiest_domains(state_.get_settings().max_pieces_per_rack);
+  uint32_t width = 0;
+  double fill = 0;
+  for (const DomainSpace& space : domains) {
+    if (width >= topology_.group_width) break;
+    emptiest_domains.add_capacity(space.rack, space.domain, space.free_bytes);
+    if (std::exchange(width, emptiest_domains.get_max_width()) < emptiest_domains.get_max_width())
+      fill = get_fill(space);
+  }
+  return std::max(compute_mean_fill(), fill);
 }
 
 uint64_t SpaceAllocator::sum_reclaimable_bytes() const {
@@ -295,8 +341,8 @@ Status SpaceAllocator::refresh() {
   FreeSpace space{.budget_bytes = compute_budgeted_free_bytes(topology_, state_.get_settings(), sum_stored_bytes(),
                                                               data_fraction_) /
                                   data_fraction_,
-                  .survivor_bytes = compute_writable_bytes(kMaxCreditedFill, count_reserved_losses()),
-                  .drive_bytes = compute_writable_bytes(placement::kMaxWritableFill, /*loss_count=*/0),
+                  .survivor_bytes = compute_survivor_bytes(),
+                  .drive_bytes = compute_writable_bytes(collect_free_space(placement::kMaxWritableFill)),
                   .nearly_full_bytes = kNearlyFullFraction * topology_.budget.get_total_bytes() / data_fraction_,
                   .capacity_bytes = topology_.capacity_bytes,
                   .report_delay = get_max_report_delay(state_.get_settings()),
@@ -315,7 +361,7 @@ Status SpaceAllocator::refresh() {
   const bool is_nearly_full = space.survivor_bytes < space.nearly_full_bytes;
   free_bytes_ = std::max(0.0, std::min(space.budget_bytes, is_nearly_full ? space.survivor_bytes : space.drive_bytes));
   if (free_bytes_ > free_bytes_at_refusal_) free_bytes_at_refusal_ = 0;
-  const bool is_outage = topology_.domain_count > topology_.up_domain_count + topology_.parity_count;
+  const bool is_outage = count_down_domains() > topology_.parity_count;
   const bool is_uneven = !is_outage && space.survivor_bytes < space.budget_bytes / 2;
   stranded_bytes_ = is_uneven ? space.budget_bytes - space.survivor_bytes : 0;
   return {};

@@ -30,8 +30,8 @@ class SpaceAllocator {
   // Returns nothing until the drive has reported to this leader.
   std::optional<uint64_t> get_used_bytes(DriveId drive) const;
   // Returns the mean used fraction of the drives that are up, or if that is higher, the fraction that enough failure
-  // domains for one stripe do not exceed. Drives must accept writes up to it, or buffered writes would have nowhere to
-  // go.
+  // domains for one stripe within the rack limit do not exceed. Drives must accept writes up to it, or buffered writes
+  // would have nowhere to go.
   double get_reference_fill();
   // Returns the raw bytes that a rebuild may still write to `drive`, which includes its reserve.
   uint64_t get_rebuild_capacity(DriveId drive) const;
@@ -69,6 +69,8 @@ class SpaceAllocator {
     TimePoint previous_report_time = TimePoint::min();
   };
   struct DomainSpace {
+    uint64_t rack = 0;
+    uint64_t domain = 0;
     double capacity_bytes = 0;
     double used_bytes = 0;
     uint64_t free_bytes = 0;
@@ -82,10 +84,16 @@ class SpaceAllocator {
   Status refresh();
   // Returns the domains that can take writes. Each drive's bytes count as free up to `max_fill`.
   std::vector<DomainSpace> list_domains(double max_fill) const;
-  // Returns the raw bytes that can be written up to `max_fill`, without the `loss_count` domains with the most space.
-  double compute_writable_bytes(double max_fill, uint32_t loss_count) const;
-  // Returns the parity count, less the domains that already have a drive that cannot take writes.
-  uint32_t count_reserved_losses() const;
+  // Returns the same domains, with their free bytes as capacities.
+  placement::RackSet collect_free_space(double max_fill) const;
+  // Returns the raw bytes that can be written to `free_space`.
+  double compute_writable_bytes(const placement::RackSet& free_space) const;
+  // Returns the raw bytes that can be written after the worst further losses that the cluster must survive.
+  double compute_survivor_bytes() const;
+  // Returns the domains that already have a drive that cannot take writes.
+  std::set<uint64_t> list_impaired_domains() const;
+  // Counts at most layout.max_pieces_per_rack in one rack.
+  uint32_t count_down_domains() const;
   double compute_reference_fill() const;
   bool is_excluded_by_maintenance(DriveId drive) const;
   uint64_t sum_recently_moved_bytes() const;

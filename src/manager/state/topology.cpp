@@ -22,7 +22,7 @@ void find_writable_drives(const ManagerState& state, Topology& topology) {
     racks.add_capacity(topology.drives[id - 1].rack, topology.drives[id - 1].domain, drive.record->capacity_bytes());
   }
   topology.writable_domain_count = domains.size();
-  topology.max_writable_width = racks.get_usable_width(topology.parity_count);
+  topology.max_writable_width = racks.get_max_width();
   topology.writable_width = std::min(topology.group_width, topology.max_writable_width);
 }
 
@@ -158,15 +158,16 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
   topology.unmaintained_domain_count = unmaintained_domains.size();
 
   topology.parity_count = settings.parity_piece_count;
-  topology.group_width = racks.get_group_width(settings.data_piece_count, settings.parity_piece_count);
+  const placement::SpaceBudget present_budget(racks, settings.data_piece_count, settings.parity_piece_count);
+  topology.group_width = present_budget.get_new_group_width();
+  topology.max_placeable_width = racks.get_max_width();
   topology.max_group_width = std::min(topology.domain_count, get_max_stripe_width(state.get_map()));
   topology.target_group_count =
       placement::get_target_group_count(topology.drive_count, topology.capacity_bytes, topology.group_width);
   find_writable_drives(state, topology);
   choose_budget(state, std::move(lost_drives), topology);
   topology.fill_limit = topology.budget.get_fill_limit();
-  topology.max_domain_bytes =
-      make_budget(topology.domain_capacities, topology.domain_racks, settings).get_max_domain_raw_bytes();
+  topology.max_domain_bytes = present_budget.get_max_domain_raw_bytes();
   if (racks.can_spare_rack(topology.group_width))
     topology.max_rack_bytes = settings.max_pieces_per_rack * topology.max_domain_bytes;
   return topology;

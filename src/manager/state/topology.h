@@ -36,9 +36,10 @@ struct Topology {
   uint32_t trusted_domain_count = 0;       // With a drive that is UP, not full and not on probation.
   uint32_t unmaintained_domain_count = 0;  // With a drive that is UP and not in maintenance.
   uint32_t writable_width = 0;
-  uint32_t group_width = 0;         // Of new groups, if enough domains are writable.
-  uint32_t max_writable_width = 0;  // That the writable drives permit, whatever the code.
-  uint32_t max_group_width = 0;     // Wider groups are closed, and their stripes rewritten.
+  uint32_t group_width = 0;          // Of new groups, if enough domains are writable.
+  uint32_t max_writable_width = 0;   // That the writable drives permit, whatever the code.
+  uint32_t max_placeable_width = 0;  // That the drives in service permit.
+  uint32_t max_group_width = 0;      // Wider groups are closed, and their stripes rewritten.
   uint32_t parity_count = 0;
   uint64_t target_group_count = 0;
   std::map<uint64_t, uint64_t> domain_capacities;  // In service.

@@ -5,7 +5,7 @@
 
 #include "cluster/racks.h"
 #include "metadata/state/extents.h"
-#include "placement/rack_set.h"
+#include "placement/space.h"
 
 namespace dcfs::metadata {
 namespace {
@@ -66,8 +66,8 @@ std::optional<TargetLayout> choose_target_layout(const ClusterMap& map) {
     if (drive.state() == proto::UP && drive.accepts_writes())
       writable_racks.add_capacity(get_rack(*server), domain, drive.capacity_bytes());
   }
-  const uint32_t width = std::min(racks.get_group_width(settings.data_piece_count, settings.parity_piece_count),
-                                  writable_racks.get_usable_width(settings.parity_piece_count));
+  const placement::SpaceBudget budget(racks, settings.data_piece_count, settings.parity_piece_count);
+  const uint32_t width = std::min(budget.get_new_group_width(), writable_racks.get_max_width());
   if (width <= settings.parity_piece_count) return std::nullopt;
   return TargetLayout{
       .full_layout = {.data_count = static_cast<uint8_t>(width - settings.parity_piece_count),

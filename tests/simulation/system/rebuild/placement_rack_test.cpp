@@ -1,8 +1,7 @@
 // Clusters whose racks are not failure domains. Server i is in rack i % rack_count.
-#include "admin/loss_report.h"
 #include "admin/upgrade.h"
 #include "cluster/witness_set.h"
-#include "simulation/system/support/space_budget_fixture.h"
+#include "simulation/system/support/rack_fixture.h"
 
 namespace dcfs {
 namespace {
@@ -23,59 +22,6 @@ SimulatedClusterOptions make_eight_rack_options() {
   options.settings.insert({{"layout.parity_pieces", "3"}, {kLimitKey, "2"}, {"rebuild.rack_grace_period", "30s"}});
   return options;
 }
-
-class RackFixture : public SpaceBudgetFixture {
- public:
-  using SpaceBudgetFixture::SpaceBudgetFixture;
-
-  std::vector<ServerId> list_rack_of(ServerId server) {
-    std::vector<ServerId> ids;
-    for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
-      if (cluster.get_server(id).record.placement_rack() == cluster.get_server(server).record.placement_rack())
-        ids.push_back(id);
-    }
-    return ids;
-  }
-
-  void restart_in_rack(ServerId id, uint32_t rack) {
-    cluster.crash_server(id);
-    cluster.get_server(id).record.clear_rack();
-    cluster.get_server(id).record.set_placement_rack(rack);
-    cluster.start_server(id);
-    run_for(1s);
-  }
-
-  void wait_until_survives(std::string_view losses) {
-    const auto is_promised = [&](const ClusterStatus& status) {
-      return status.health() == proto::GetClusterStatus::HEALTHY && describe_survivable_losses(status) == losses &&
-             list_rack_warnings(status).empty();
-    };
-    ASSERT_TRUE(cluster.wait_for_status(is_promised, 3min)) << format_status(*cluster.get_status());
-  }
-
-  void overwrite_checkpoint_for(Duration duration) {
-    if (!handles.contains("checkpoint")) create_file("checkpoint", kMiB);
-    for (const TimePoint end_time = get_time() + duration; get_time() < end_time; run_for(1s))
-      ASSERT_NO_FATAL_FAILURE(write_and_sync("checkpoint", 0, kMiB));
-  }
-
-  // The servers have no time to be rebuilt before the reads begin.
-  void expect_contents_without(const std::vector<ServerId>& ids) {
-    for (const ServerId id : ids) cluster.wipe_server(id);
-    expect_contents();
-    overwrite_checkpoint_for(3s);
-  }
-
-  std::set<ReplicaId> list_replica_ids() {
-    std::set<ReplicaId> ids;
-    for (const auto& [id, group] : get_map().get_raft_groups().get_records()) {
-      for (const proto::RaftMember& member : group.members()) ids.insert(member.replica_id());
-    }
-    return ids;
-  }
-
-  const ClusterMap& get_map() { return cluster.get_administrator().cluster->get_map(); }
-};
 
 TEST(PlacementRackTest, TheLossOfARackAndAServerAtNinetyPercentFailsNoCall) {
   RackFixture fixture(make_eight_rack_options());

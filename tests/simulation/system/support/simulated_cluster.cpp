@@ -157,6 +157,13 @@ ServerId SimulatedCluster::add_server(std::optional<uint32_t> rack) {
   return servers_.size() - 1;
 }
 
+ServerId SimulatedCluster::add_server_to_placement_rack(uint32_t rack) {
+  create_server();
+  servers_.back()->record.set_placement_rack(rack);
+  start_server(servers_.size() - 1);
+  return servers_.size() - 1;
+}
+
 void SimulatedCluster::crash_server(ServerId id) {
   SimulatedServer& server = get_server(id);
   server.process->run_function([&] {

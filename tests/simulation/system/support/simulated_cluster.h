@@ -112,6 +112,7 @@ class SimulatedCluster {
   }
 
   ServerId add_server(std::optional<uint32_t> rack = std::nullopt);
+  ServerId add_server_to_placement_rack(uint32_t rack);
   // Ends the process, if it runs, and drops a random part of its unsynced writes.
   void crash_server(ServerId id);
   // Crashes the server and empties its drives and its key-value engine.

@@ -1,0 +1,97 @@
+// The rack limit and the space of clusters whose placement racks are unequal, or unevenly filled.
+#include "simulation/system/support/rack_fixture.h"
+
+namespace dcfs {
+namespace {
+
+constexpr std::string_view kRackOnly = "any 3 servers, or any rack";
+constexpr char kLimitKey[] = "layout.max_pieces_per_rack";
+
+SimulatedClusterOptions make_options(uint32_t server_count, uint32_t placement_rack_count) {
+  return {.server_count = server_count,
+          .placement_rack_count = placement_rack_count,
+          .drive_size = 32 * kMiB,
+          .settings = {{"layout.piece_size", "64KiB"},
+                       {"layout.parity_pieces", "3"},
+                       {kLimitKey, "3"},
+                       {"metadata.shards", "1"},
+                       {"rebalance.mode", "off"},
+                       {"rebuild.rack_grace_period", "5s"}}};
+}
+
+void fill_within_rack_limit(RackFixture& fixture) {
+  Status status;
+  while (status.is_ok() && !testing::Test::HasFailure()) {
+    status = fixture.add_file_within_rack_limit();
+    fixture.run_for(1s);
+  }
+  EXPECT_EQ(status.get_code(), ErrorCode::kNoSpace) << status.to_string();
+}
+
+TEST(RackSpaceTest, ARackThatReturnsEmptyGetsNoWholeStripe) {
+  RackFixture fixture(make_options(18, 3));
+  const uint64_t total_bytes = fixture.get_capacity().total_bytes();
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_to_fraction(0.85));
+  const std::vector<ServerId> rack = fixture.list_rack_of(0);
+  for (const ServerId id : rack) fixture.cluster.wipe_server(id);
+  ASSERT_TRUE(fixture.lose_servers(rack));
+  for (const ServerId id : rack) fixture.cluster.start_server(id);
+  fixture.run_for(30s);
+  fill_within_rack_limit(fixture);
+  EXPECT_GE(fixture.get_live_bytes(), 0.93 * total_bytes);
+  fixture.wait_until_survives(kRackOnly);
+  for (const ServerId id : rack) fixture.cluster.wipe_server(id);
+  fixture.expect_contents();
+}
+
+TEST(RackSpaceTest, TheAvailableSpaceBesideANewRackIsWritableWithinTheLimit) {
+  SimulatedClusterOptions options = make_options(18, 3);
+  options.settings["layout.data_pieces"] = "3";
+  RackFixture fixture(options);
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_to_fraction(0.9));
+  const std::vector<ServerId> rack = fixture.add_rack(3, 6);
+  fixture.run_for(30s);
+  const uint64_t promised_bytes = fixture.get_live_bytes() + fixture.get_capacity().available_bytes();
+  fill_within_rack_limit(fixture);
+  EXPECT_GE(fixture.get_live_bytes(), 0.9 * promised_bytes);
+  fixture.wait_until_survives(kRackOnly);
+  for (const ServerId id : rack) fixture.cluster.wipe_server(id);
+  fixture.expect_contents();
+}
+
+TEST(RackSpaceTest, StripesAboveTheLimitAreNotHealthyAndGetNoWrites) {
+  SimulatedClusterOptions options = make_options(18, 3);
+  options.settings["layout.data_pieces"] = "3";
+  options.settings.erase(kLimitKey);
+  options.drive_bandwidth = 2 * kMiB;
+  RackFixture fixture(options);
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_to_fraction(0.5));
+  ASSERT_EQ(fixture.set_setting(kLimitKey, "3").get_message(), "");
+  EXPECT_EQ(fixture.cluster.get_status()->health(), proto::GetClusterStatus::DEGRADED);
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(fixture.add_file_within_rack_limit().get_message(), "");
+  ASSERT_TRUE(fixture.cluster.wait_until_healthy());
+  for (const auto& [name, data] : fixture.contents) EXPECT_LE(fixture.get_max_members_per_rack(name), 3) << name;
+  for (const ServerId id : fixture.list_rack_of(0)) fixture.cluster.wipe_server(id);
+  fixture.expect_contents();
+}
+
+TEST(RackSpaceTest, NoServerOfANewRackLowersTheCapacity) {
+  SimulatedClusterOptions options = make_options(24, 4);
+  options.settings.erase("rebalance.mode");
+  RackFixture fixture(options);
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_to_fraction(0.65));
+  for (int count = 0; count < 6; ++count) {
+    const proto::GetCapacity::Response before = fixture.get_capacity();
+    fixture.add_rack(4, 1);
+    const proto::GetCapacity::Response after = fixture.get_capacity();
+    EXPECT_GE(after.total_bytes(), before.total_bytes()) << count;
+    EXPECT_GE(after.available_bytes(), before.available_bytes()) << count;
+    ASSERT_EQ(fixture.add_file_within_rack_limit().get_message(), "") << count;
+    fixture.run_for(2min);
+  }
+  EXPECT_EQ(fixture.cluster.get_status()->current_code().data_count(), 8);
+  fixture.expect_contents();
+}
+
+}  // namespace
+}  // namespace dcfs
