@@ -90,6 +90,7 @@ Result<LocalCluster> LocalCluster::create(const fs::path& directory, const Local
                       path.string());
   }
   Status status = cluster.create_files();
+  if (status.is_ok()) status = cluster.check_free_space(shape.server_count, shape.drive_size);
   if (status.is_ok()) status = cluster.start_all(settings);
   if (!status.is_ok()) {
     cluster.stop_all();
@@ -110,6 +111,7 @@ Result<LocalCluster> LocalCluster::open(const fs::path& directory) {
     }
     LocalCluster cluster(directory, description.at("shape"));
     cluster.shape_.has_placement_racks = description.value("placement_racks", false);
+    cluster.shape_.has_sparse_drives = description.value("sparse_drives", false);
     DCFS_RETURN_IF_ERROR(cluster.validate_shape());
     cluster.is_initialized_ = description.value("initialized", true);
     for (ServerId id = 0; id < cluster.shape_.server_count; ++id) {
@@ -185,6 +187,7 @@ Status LocalCluster::restart_one_by_one(const std::function<void(const std::stri
 Status LocalCluster::add_servers(uint32_t count, uint64_t drive_size) {
   if (drive_size == 0) drive_size = shape_.drive_size;
   DCFS_RETURN_IF_ERROR(check_drive_size(drive_size));
+  DCFS_RETURN_IF_ERROR(check_free_space(count, drive_size));
   const ServerId first_id = shape_.server_count;
   shape_.server_count += count;
   DCFS_RETURN_IF_ERROR(validate_shape());
@@ -221,6 +224,19 @@ Status LocalCluster::validate_shape() const {
   return parse_server_config(make_server_config(0)).get_status();
 }
 
+Status LocalCluster::check_free_space(uint32_t server_count, uint64_t drive_size) const {
+  if (shape_.has_sparse_drives) return {};
+  std::error_code error;
+  const fs::space_info space = fs::space(directory_, error);
+  const uint64_t drive_count = uint64_t{server_count} * shape_.drives_per_server;
+  // A file system without a size limit has a capacity of 0. The servers report any other error.
+  if (error || space.capacity == 0 || space.available / drive_count >= drive_size) return {};
+  return make_error(ErrorCode::kNoSpace,
+                    "{} drive files of {} exceed the {} that are free in {}; lower --drive-size, or for a disposable "
+                    "cluster use `dcfs cluster up --sparse-drives`",
+                    drive_count, format_size(drive_size), format_size(space.available), directory_.string());
+}
+
 Status LocalCluster::create_files() {
   const SignalDeferral deferral;
   processes_.resize(shape_.server_count);
@@ -245,9 +261,11 @@ Status LocalCluster::start_servers(const std::vector<ServerId>& ids) {
   std::optional<SignalDeferral> deferral(std::in_place);
   std::vector<Result<BackgroundProcess>> children;
   for (const ServerId id : ids) {
+    std::vector<std::string> arguments{"server", "--config", get_server_config_path(id)};
+    // It is not in the configuration, which release 0.2.2 must be able to read.
+    if (shape_.has_sparse_drives) arguments.emplace_back("--sparse-drive-files=true");
     const auto& child = children.emplace_back(
-        BackgroundProcess::spawn({"server", "--config", get_server_config_path(id), "--sparse-drive-files=true"},
-                                 directory_ / "logs" / fmt::format("server-{}.log", id)));
+        BackgroundProcess::spawn(arguments, directory_ / "logs" / fmt::format("server-{}.log", id)));
     if (child.is_ok()) processes_[id] = child->get_identity();
   }
   // The file is read again, because a concurrent command may have restarted another server.
@@ -336,6 +354,7 @@ Status LocalCluster::write_configs(ServerId first_id, uint64_t drive_size) const
 Status LocalCluster::write_description() const {
   nlohmann::json description{{"version", kDescriptionVersion}, {"shape", shape_}, {"initialized", is_initialized_}};
   if (shape_.has_placement_racks) description["placement_racks"] = true;
+  if (shape_.has_sparse_drives) description["sparse_drives"] = true;
   for (ServerId id = 0; id < shape_.server_count; ++id) {
     description["servers"].push_back(
         {{"id", id},

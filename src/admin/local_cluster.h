@@ -22,6 +22,7 @@ struct LocalClusterShape {
   uint64_t network_bandwidth = 0;
   // The racks are not failure domains. LocalCluster::create() sets it if layout.max_pieces_per_rack is set.
   bool has_placement_racks = false;
+  bool has_sparse_drives = false;   // Turns `sparse_drive_files` on, so accepted writes can lack space.
   bool is_network_trusted = false;  // Turns `encrypt_piece_traffic` off. It is not stored in cluster.json.
 };
 
@@ -49,6 +50,8 @@ class LocalCluster {
   // A `drive_size` of 0 means that of the first servers.
   Status add_servers(uint32_t count, uint64_t drive_size = 0);
   void stop_all();
+  // Applies to the servers that start from now on.
+  void enable_sparse_drives() { shape_.has_sparse_drives = true; }
 
   const LocalClusterShape& get_shape() const { return shape_; }
   const ProcessIdentity& get_process(ServerId id) const { return processes_.at(id); }
@@ -60,6 +63,8 @@ class LocalCluster {
   LocalCluster(const std::filesystem::path& directory, const LocalClusterShape& shape);
 
   Status validate_shape() const;
+  // Returns kNoSpace unless the drive files of `server_count` more servers can be allocated.
+  Status check_free_space(uint32_t server_count, uint64_t drive_size) const;
   Status create_files();
   Status initialize(const std::vector<proto::SettingRecord>& settings);
   Status confirm_addresses() const;

@@ -47,6 +47,7 @@ Result<LocalCluster> start_cluster(const CLI::App& command, const ClusterArgumen
   DCFS_ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
   DCFS_RETURN_IF_ERROR(check_same_shape(command, arguments.shape, cluster.get_shape()));
   DCFS_RETURN_IF_ERROR(parse_settings(arguments.settings));
+  if (arguments.shape.has_sparse_drives) cluster.enable_sparse_drives();
   DCFS_RETURN_IF_ERROR(cluster.start_all(arguments.settings));
   DCFS_RETURN_IF_ERROR(change_settings(cluster.get_client_config_path(), arguments.settings));
   return cluster;
@@ -91,6 +92,8 @@ void add_cluster_commands(CLI::App& app) {
   CLI::App& up = add_command("up", "Create a cluster, or restart the one in the directory");
   LocalClusterShape& shape = arguments->shape;
   add_shape_options(up, shape);
+  up.add_flag("--sparse-drives", shape.has_sparse_drives,
+              "For tests: drive files take space only as they fill, and a full file system loses unsynced writes");
   add_settings_option(up, arguments->settings);
   set_action(up, [&up, arguments]() -> Status {
     DCFS_ASSIGN_OR_RETURN(const LocalCluster cluster, start_cluster(up, *arguments));

@@ -69,7 +69,10 @@ Result<std::unique_ptr<ScratchCluster>> ScratchCluster::create(const fs::path& p
   DCFS_ASSIGN_OR_RETURN(const fs::path directory, create_scratch_directory(parent_directory));
   std::unique_ptr<ScratchCluster> scratch(new ScratchCluster());
   scratch->directory_ = directory;
-  DCFS_ASSIGN_OR_RETURN(scratch->cluster_, LocalCluster::create(directory, shape, settings));
+  // Its data is disposable, and its drives may exceed the machine's storage.
+  LocalClusterShape sparse_shape = shape;
+  sparse_shape.has_sparse_drives = true;
+  DCFS_ASSIGN_OR_RETURN(scratch->cluster_, LocalCluster::create(directory, sparse_shape, settings));
   return scratch;
 }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -96,6 +97,43 @@ def test_drives_that_open_concurrently_leave_a_tenth_of_their_file_system_free(c
         wait_until(lambda: any("could not be allocated" in fault for fault in cluster.get_status()["faults"]))
         usage = os.statvfs(disk)
         assert usage.f_bavail >= usage.f_blocks / 10
+
+
+@pytest.fixture
+def small_file_system(tmp_path):
+    disk = tmp_path / "disk"
+    run_command("mount", "--mkdir", "-t", "tmpfs", "-o", "size=400M", "tmpfs", disk)
+    yield disk
+    run_command("umount", "--lazy", disk)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a tmpfs")
+def test_a_full_file_system_loses_no_write_that_a_default_local_cluster_accepts(small_file_system, prepare_cluster):
+    cluster = prepare_cluster(small_file_system)
+    cluster.has_sparse_drives = False
+    cluster.create(servers=5, drive_size="64MiB")
+    # The Raft stores share the file system. The rest is less than the three copies of the file.
+    with open(small_file_system / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(small_file_system).free - 48 * MIB)
+    data = make_data(32 * MIB, 1)
+    with open(cluster.mount() / "file", "wb", buffering=0) as file:
+        assert file.write(data) == len(data)
+        os.fsync(file.fileno())
+    assert (cluster.mount() / "file").read_bytes() == data
+    refusal = cluster.run_cluster_command("add", "--servers", 1, check=False)
+    assert "1 drive files of 64.0 MiB exceed" in refusal.stderr
+    assert len(cluster.get_servers()) == 5
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a tmpfs")
+def test_a_local_cluster_exceeds_its_file_system_only_with_sparse_drives(small_file_system, prepare_cluster):
+    cluster = prepare_cluster(small_file_system)
+    cluster.has_sparse_drives = False
+    assert "5 drive files of 1.00 GiB exceed" in cluster.create(servers=5, drive_size="1GiB", check=False).stderr
+    assert list(cluster.directory.iterdir()) == []
+    cluster.create("--sparse-drives", servers=5, drive_size="1GiB")
+    cluster.run_cluster_command("add", "--servers", 1)
+    assert get_allocated_bytes(Path(cluster.get_servers()[5]["drives"][0])) < DRIVE_SIZE
 
 
 def test_a_server_refuses_a_drive_file_on_fuse(cluster):

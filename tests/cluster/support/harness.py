@@ -1,6 +1,7 @@
 """Drives clusters of real processes through the command line."""
 
 import contextlib
+import functools
 import importlib
 import json
 import os
@@ -76,7 +77,15 @@ def kill_processes(pids):
         os.close(descriptor)
 
 
+@functools.cache
+def list_sparse_drive_flags():
+    """Releases before 0.5.0 have no such flag, and always create sparse drive files."""
+    return [flag for flag in ["--sparse-drives"] if flag in run_dcfs("cluster", "up", "--help").stdout]
+
+
 class Cluster:
+    # The clusters of concurrent tests together exceed the machine's memory.
+    has_sparse_drives = True
     common_mount_options = ()
     # In most tests, killing a mount simulates a crash of its host, so no successor may start.
     restarts_mounts = False
@@ -94,6 +103,8 @@ class Cluster:
         return self.run_cluster_command("up", *shape, *arguments, check=check)
 
     def run_cluster_command(self, name, *arguments, check=True):
+        if name == "up" and self.has_sparse_drives:
+            arguments = (*arguments, *list_sparse_drive_flags())
         return run_dcfs("cluster", name, "--dir", self.directory, *arguments, check=check)
 
     def run_client_command(self, name, *arguments, check=True):

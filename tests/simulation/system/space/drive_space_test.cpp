@@ -1,4 +1,6 @@
 // The space on the drives follows what the storage below them has, and what is deleted.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/system/support/operations_fixture.h"
 #include "simulation/system/support/space_budget_fixture.h"
 
@@ -93,6 +95,16 @@ TEST_F(DriveSpaceTest, AWriteThatSparseDrivesCannotStoreFailsItsSync) {
   set_out_of_space(true);
   ASSERT_TRUE(client.write(handle, 0, make_test_string(kMiB, 1)).is_ok());
   EXPECT_EQ(client.sync(handle).to_errno(), ENOSPC);
+}
+
+// Expected to fail: the simulated drives are sparse, as with `sparse_drive_files`. test_drive_files.py has the default.
+TEST_F(DriveSpaceTest, AWriteThatAFullFileSystemCannotStoreIsRefusedBeforeItsSync) {
+  TestClient client(cluster);
+  const FileHandle handle = client.create("file").handle;
+  set_out_of_space(true);
+  const bool is_accepted = client.write(handle, 0, make_test_string(kMiB, 1)).is_ok();
+  const bool has_sync_failed = is_accepted && client.sync(handle).to_errno() == ENOSPC;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_sync_failed), "has_sync_failed");
 }
 
 TEST_F(DriveSpaceTest, AServerThatWasCutOffAcrossAShardFailoverDropsItsGarbage) {
