@@ -1,5 +1,6 @@
 """One native client per process, so that objects survive fork()."""
 
+import errno
 import os
 import threading
 import weakref
@@ -7,6 +8,7 @@ import weakref
 from dcfs import _native
 
 _IDENTITY_FIELDS = (b"Umask:", b"Uid:", b"Gid:", b"Groups:")
+_ABSENCE_ERRORS = {errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENAMETOOLONG, errno.EISDIR}
 
 _connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
 _shared_connections: "weakref.WeakValueDictionary[object, Connection]" = weakref.WeakValueDictionary()
@@ -19,6 +21,7 @@ class Connection:
     def __init__(self, config_path: bytes) -> None:
         self.config_path = config_path
         self._client: _native.Client | None = None
+        self._is_inherited = False
         self._lock = threading.RLock()  # Reentrant for signal handlers.
         _connections.add(self)
 
@@ -28,10 +31,20 @@ class Connection:
             return client
         with self._lock:
             if self._client is None:
-                self._client = _native.Client(self.config_path)
+                self._client = self._connect()
             return self._client
 
+    def _connect(self) -> _native.Client:
+        """A forked child connects inside any call, which must not take a missing local file for its own path."""
+        try:
+            return _native.Client(self.config_path)
+        except OSError as error:
+            if not self._is_inherited or error.errno not in _ABSENCE_ERRORS:
+                raise
+            raise OSError(errno.ENOTCONN, f"cannot connect after fork(): {error.strerror}") from error
+
     def reset_after_fork(self) -> None:
+        self._is_inherited |= self._client is not None
         self._client = None
         self._lock = threading.RLock()
 

@@ -31,6 +31,7 @@ def list_with_wrappers(files: Collection[Any]) -> list[Any]:
     """Returns `files` and their wrappers, each before the file that it writes to. Scans the heap."""
     if not files:
         return []
+    gc.unfreeze()  # get_objects() omits frozen objects. Freezing again would also keep all current garbage for good.
     file_ids = set(map(id, files))
     candidates = {id(item): item for item in (*files, *gc.get_objects()) if issubclass(type(item), _NATIVE_FILE_BASE)}
     layer_ids = {key: _list_layer_ids(candidate) for key, candidate in candidates.items()}

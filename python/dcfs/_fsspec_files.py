@@ -126,6 +126,7 @@ class TransactionFile(io.BufferedWriter):
         (self.outermost_file or self).close()
         if self._has_failed or self._raw._native.has_failed_write:
             raise OSError(errno.EIO, "the transaction cannot commit a file that was not written completely", self._path)
+        self._client.lstat(self._temporary_path)  # Another client may have removed or renamed its directory.
         if status := self._check_target() or self._target_status:
             self._check_sticky_directory()
             self._copy_attributes(status)

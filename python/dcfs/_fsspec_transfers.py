@@ -67,6 +67,17 @@ def make_entry_identifier(file_system: Any) -> Callable[[str], Hashable]:
     return lambda path: (identify_directory(posixpath.dirname(path)), posixpath.basename(path))
 
 
+def _make_file_identifier(file_system: Any) -> Callable[[str], Hashable]:
+    """Like make_entry_identifier(), but all links to an existing file have one value, because a copy follows them."""
+    identify_entry = make_entry_identifier(file_system)
+
+    def identify_file(path: str) -> Hashable:
+        status: os.stat_result | None = file_system._find_status(path)
+        return status.st_ino if status else identify_entry(path)
+
+    return identify_file
+
+
 class LocalFiles(local.LocalFileSystem):  # type: ignore[misc]
     """Has the methods of DcfsFileSystem that a Transfer needs."""
 
@@ -137,6 +148,7 @@ class Transfer:
         identify_entry = make_entry_identifier(self.target_file_system)
         source_by_target = {}
         if self.source_file_system is self.target_file_system:
+            identify_entry = _make_file_identifier(self.target_file_system)
             source_by_target = {identify_entry(path): path for path, _ in pairs}
         for path, target_path in pairs:
             other_path = source_by_target.setdefault(identify_entry(target_path), path)

@@ -44,10 +44,6 @@ _ABSENCE_ERRORS = {errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENAMETOOLONG}
 _PATH_ERRORS = _ABSENCE_ERRORS | {errno.EISDIR, errno.EACCES}
 
 
-def _is_path_error(error: BaseException) -> bool:
-    return isinstance(error, OSError) and error.errno in _PATH_ERRORS
-
-
 def _raise_unless_absent(error: OSError) -> None:
     if error.errno not in _ABSENCE_ERRORS:
         raise error
@@ -147,6 +143,16 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
             _raise_unless_absent(error)
             return None
 
+    def _check_path_errors(self, errors: list[Exception]) -> None:
+        """Raises unless each error concerns only its own path."""
+        error_numbers = set()
+        for error in errors:
+            if not isinstance(error, OSError) or error.errno not in _PATH_ERRORS:
+                raise error
+            error_numbers.add(error.errno)
+        if errno.EACCES in error_numbers:
+            self.client.statvfs()  # A refused credential gives EACCES too, and the manager is the first to refuse it.
+
     def exists(self, path: str, **options: Any) -> bool:
         return self._find_status(path) is not None
 
@@ -193,8 +199,10 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         except OSError as error:
             if callable(on_error):
                 on_error(error)
-            elif on_error == "raise" or not _is_path_error(error):
+            elif on_error == "raise":
                 raise
+            else:
+                self._check_path_errors([error])
             return
         directories: dict[str, Any] = {}
         files: dict[str, Any] = {}
@@ -383,12 +391,13 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
     ) -> None:
         ignores_missing_sources = recursive if on_error is None else on_error != "raise"
         transfer = Transfer(self, self, recursive, maxdepth, ignores_missing_sources)
+        pairs = transfer.list_pairs(path1, path2)
         if transfer.is_single_directory(path1, path2):
             super().copy(
                 convert_to_plain_path(path1), convert_to_plain_path(path2), recursive, on_error=on_error, **options
             )
             return
-        for source, target in transfer.list_pairs(path1, path2):
+        for source, target in pairs:
             try:
                 self.cp_file(source, target, **options)
             except FileNotFoundError:
@@ -478,13 +487,9 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         results = super().cat(path, recursive, "raise" if on_error == "raise" else "return", **options)
         if not isinstance(results, dict):
             return results
-        for name, result in list(results.items()):
-            if isinstance(result, Exception):
-                if not _is_path_error(result):
-                    raise result
-                if on_error == "omit":
-                    del results[name]
-        return results
+        errors = {name: result for name, result in results.items() if isinstance(result, Exception)}
+        self._check_path_errors(list(errors.values()))
+        return {name: result for name, result in results.items() if on_error != "omit" or name not in errors}
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
         with self.client.open_raw(self._strip_protocol(path)) as file:

@@ -1,8 +1,10 @@
 """Which file of a copy, a removal or a transaction gets which contents."""
 
 import contextlib
+import gc
 import gzip
 import importlib
+import io
 import itertools
 import os
 import shutil
@@ -282,3 +284,41 @@ def test_a_transfer_to_its_own_path_on_a_mount_is_refused_while_the_file_changes
     with pytest.raises(shutil.SameFileError):
         file_system.get_file("/file", path)
     assert path.read_bytes() == b"contents"
+
+
+def test_a_copy_of_a_directory_into_its_parent_overwrites_no_source(file_system):
+    file_system.makedirs("/data/images/images")
+    file_system.pipe({"/data/images/labels": b"outer", "/data/images/images/labels": b"inner"})
+    with pytest.raises(ValueError, match="also another source"):
+        file_system.copy("/data/images/", "/data", recursive=True)
+    assert read_tree(file_system, "/data") == {"images/labels": "outer", "images/images/labels": "inner"}
+
+
+@pytest.mark.parametrize("method_name", ["symlink", "link"])
+def test_a_copy_overwrites_no_source_through_a_link(file_system, method_name):
+    file_system.pipe({"/new": b"new", "/old": b"old"})
+    getattr(file_system.client, method_name)("/old", "/latest")
+    with pytest.raises(ValueError, match="also another source"):
+        file_system.copy(["/new", "/old"], ["/latest", "/backup"])
+    assert file_system.cat("/old") == b"old"
+
+
+def test_a_transaction_whose_directory_was_removed_commits_nothing(file_system):
+    file_system.mkdir("/step-2")
+    file_system.pipe("/latest", b"step-1")
+    with pytest.raises(FileNotFoundError), file_system.transaction:
+        file_system.pipe("/latest", b"step-2")
+        file_system.pipe("/step-2/model", b"weights")
+        file_system.client.rename("/step-2", "/removed")
+    assert file_system.cat("/latest") == b"step-1"
+
+
+def test_a_transaction_flushes_a_frozen_wrapper(file_system):
+    try:
+        with file_system.transaction:
+            text_file = io.TextIOWrapper(file_system.open("/file", "wb"))
+            gc.freeze()
+            text_file.write("record")
+    finally:
+        gc.unfreeze()
+    assert file_system.cat("/file") == b"record"
