@@ -4,14 +4,21 @@
 
 #include "client/io_timeout.h"
 #include "cluster/address.h"
+#include "common/files.h"
 
 namespace dcfs {
 
 Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
+  DCFS_ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  return parse_client_config(path, text);
+}
+
+Result<ClientConfig> parse_client_config(const std::filesystem::path& path, const std::string& text) {
   constexpr uint64_t kMinMemoryLimit = 64 * kMiB;
   constexpr uint32_t kMaxTransferThreadCount = 64;
-  DCFS_ASSIGN_OR_RETURN(ConfigValues values, ConfigValues::load(path, kClientConfigKeys));
+  DCFS_ASSIGN_OR_RETURN(ConfigValues values, ConfigValues::parse(path, text, kClientConfigKeys));
   ClientConfig config;
+  config.text = text;
   config.servers = get_addresses(values, "servers");
   config.credential = values.get_text("credential");
   if (values.contains("administrator_credential")) {

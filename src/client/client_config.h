@@ -33,8 +33,11 @@ struct ClientConfig {
   std::optional<uint32_t> transfer_thread_count;
   FileSystemOptions file_system;
   std::string mount_point = {};  // For the list of clients. It is not read from the file.
+  std::string text = {};         // The contents of the file.
 };
 
 Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+// Like load_client_config(), with `text` as the contents of the file.
+Result<ClientConfig> parse_client_config(const std::filesystem::path& path, const std::string& text);
 
 }  // namespace dcfs

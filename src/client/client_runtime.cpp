@@ -46,7 +46,7 @@ Result<std::unique_ptr<ClientRuntime>> ClientRuntime::create(const ClientConfig&
     return Status(ErrorCode::kPermissionDenied, "this command needs administrator_credential in the configuration");
   }
   DCFS_ASSIGN_OR_RETURN(const Credential credential, Credential::load(path));
-  return std::unique_ptr<ClientRuntime>(new ClientRuntime(config, credential, role));
+  return std::make_unique<ClientRuntime>(config, credential, role);
 }
 
 Result<std::unique_ptr<ClientRuntime>> ClientRuntime::create(const std::filesystem::path& config_path, Role role) {

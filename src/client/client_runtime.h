@@ -19,6 +19,8 @@ class ClientRuntime {
   // Uses the administrator credential if `role` needs it. Makes no call yet.
   static Result<std::unique_ptr<ClientRuntime>> create(const ClientConfig& config, Role role);
   static Result<std::unique_ptr<ClientRuntime>> create(const std::filesystem::path& config_path, Role role);
+  // Ignores the credential files of `config`.
+  ClientRuntime(const ClientConfig& config, const Credential& credential, Role role);
   ~ClientRuntime();
 
   // Moves read-ahead and large writes to the configured number of threads. Call it before connect_file_system().
@@ -54,8 +56,6 @@ class ClientRuntime {
   uint64_t get_client_id() const { return client_id_; }
 
  private:
-  ClientRuntime(const ClientConfig& config, const Credential& credential, Role role);
-
   const ClientConfig config_;
   const Credential credential_;
   EventLoop loop_{"dcfs-client"};

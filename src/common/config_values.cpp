@@ -64,6 +64,11 @@ Status describe_syntax_error(const std::filesystem::path& path, const std::strin
 
 Result<ConfigValues> ConfigValues::load(const std::filesystem::path& path, std::span<const ConfigKey> keys) {
   DCFS_ASSIGN_OR_RETURN(const std::string text, read_text_file(path));
+  return parse(path, text, keys);
+}
+
+Result<ConfigValues> ConfigValues::parse(const std::filesystem::path& path, const std::string& text,
+                                         std::span<const ConfigKey> keys) {
   toml::table table;
   try {
     table = toml::parse(text);

@@ -26,6 +26,9 @@ class ConfigValues {
  public:
   // Keys ignore letter case, and a dash equals an underscore. An unknown key is an error.
   static Result<ConfigValues> load(const std::filesystem::path& path, std::span<const ConfigKey> keys);
+  // Like load(), with `text` as the contents of the file.
+  static Result<ConfigValues> parse(const std::filesystem::path& path, const std::string& text,
+                                    std::span<const ConfigKey> keys);
 
   void set(std::string_view key, std::vector<std::string> values);
   // Writes the values as a TOML file that load() accepts.

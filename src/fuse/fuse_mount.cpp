@@ -109,9 +109,9 @@ Status run_fuse_mount(EventLoop& loop, FileSystem& file_system, MountOptions opt
     const Result<InodeId> root = co_await resolve_directory(file_system, subdirectory);
     DCFS_CO_RETURN_IF_ERROR(root.get_status().add_context("cannot mount the subdirectory " + subdirectory));
     DCFS_CO_ASSIGN_OR_RETURN(
-        auto server,
-        fuse::RequestServer::mount(file_system, mount_point, options.fuse_options, {*root, options.client_id},
-                                   {.lineage_id = options.lineage_id}, options.inherited));
+        auto server, fuse::RequestServer::mount(file_system, mount_point, options.fuse_options,
+                                                {*root, options.client_id, options.config_text, options.credential_pem},
+                                                {.lineage_id = options.lineage_id}, options.inherited));
     mount.emplace(std::move(server));
     co_return {};
   }));

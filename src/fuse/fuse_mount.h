@@ -17,6 +17,9 @@ struct MountOptions {
   std::function<void()> on_mounted;
   uint64_t lineage_id = 0;  // Of the cluster.
   uint64_t client_id = 0;
+  // For the successors of this process.
+  std::string_view config_text = {};
+  std::string_view credential_pem = {};
   // Set after an upgrade. The file system then has no session yet, and `mount_point` and `on_mounted` are unused.
   std::optional<fuse::InheritedMount> inherited = std::nullopt;
 };

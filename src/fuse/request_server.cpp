@@ -65,6 +65,8 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
   RestartMemory::Header& header = server->channel_->get_restart_memory().get_header();
   if (!inherited) header.root_inode = identity.root_inode;
   header.client_id = identity.client_id;
+  header.config.store(identity.config_text);
+  header.credential.store(identity.credential_pem);
   DCFS_ASSIGN_OR_RETURN(auto memory, SupervisorMemory::create());
   DCFS_ASSIGN_OR_RETURN(auto threads, NotifierThreads::create(server->channel_->get_state(), *memory));
   const SupervisorProcess& supervisor = threads->get_supervisor();

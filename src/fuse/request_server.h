@@ -12,6 +12,8 @@ namespace dcfs::fuse {
 struct MountIdentity {
   InodeId root_inode = kRootInode;
   uint64_t client_id = 0;
+  std::string_view config_text;
+  std::string_view credential_pem;
 };
 
 // Serves one mount on the file system's own event loop, with a coroutine for each request. An operation that the

@@ -30,7 +30,7 @@ Task<Result<proto::Attributes>> change_attributes(OpenFile& file, const proto::S
   file.pipeline.record_own_change(changed.attributes);
   if (request.has_size() && request.size() == 0) {
     // The file no longer lacks any write.
-    file.unseen_losses.erase(file.inode);
+    file.forget_unseen_loss();
     file.handles.clear_earlier_losses();
   }
   if (changes_contents(request)) file.size_watch.record_change(FileSize::from_proto(changed.attributes));

@@ -199,12 +199,15 @@ class StateSerializer : public StateArchive<StateSerializer> {
     }
   }
 
-  // A shard refuses the requests below the `lowest_pending_request_id` of any mutation that it has logged. This is the
-  // only mutation that needs no inode. The cache is off until then, because no recall announces those requests.
+  // A shard refuses the requests below the `lowest_pending_request_id` of any mutation that it has logged. Any
+  // credential may release a lock, and no inode has this id. The cache is off until then, because no recall announces
+  // those requests.
   static Task<> fence_previous_requests(ShardSession& session) {
-    proto::AllocateStripeIds::Request request;
-    request.set_count(1);
-    while (!(co_await session.mutate<proto::AllocateStripeIds>(request, kNoTimeout)).is_ok()) {
+    proto::SetLock::Request request;
+    request.set_inode_id(make_sharded_id(session.shard_, 0));
+    request.mutable_lock()->set_type(proto::FileLock::UNLOCKED);
+    *request.mutable_lock()->mutable_range() = kWholeFile.to_proto();
+    while (!(co_await session.mutate<proto::SetLock>(request, kNoTimeout)).is_ok()) {
       co_await sleep_for(timeouts::kRetryDelay);
     }
     session.drop_read_leases();
@@ -299,6 +302,17 @@ void restore_client_state(const ClientTables& tables, std::string_view state) {
 void attach_restart_log(const ClientTables& tables, std::shared_ptr<char> memory, size_t size) {
   tables.sessions.get_restart_log().attach(std::move(memory), size);
   StateSerializer(tables).record_sessions();
+}
+
+std::map<ShardId, SessionId> list_logged_sessions(std::shared_ptr<char> memory, size_t size) {
+  RestartLog log;
+  log.attach(std::move(memory), size);
+  std::map<ShardId, SessionId> sessions;
+  for (const RestartLog::Entry& record : log.list_entries(RestartRecord::kSession)) {
+    std::array<uint64_t, 7> counters{};  // The other fields of ShardSession::update_restart_record().
+    std::apply([&](auto&... fields) { record.decode(sessions[record.ids[0]], fields...); }, counters);
+  }
+  return sessions;
 }
 
 void recover_from_crash(const ClientTables& tables, const KernelState& kernel) {

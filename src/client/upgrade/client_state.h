@@ -29,6 +29,8 @@ std::string save_client_state(const ClientTables& tables);
 void restore_client_state(const ClientTables& tables, std::string_view state);
 
 void attach_restart_log(const ClientTables& tables, std::shared_ptr<char> memory, size_t size);
+// Reads the restart log of another process.
+std::map<ShardId, SessionId> list_logged_sessions(std::shared_ptr<char> memory, size_t size);
 void recover_from_crash(const ClientTables& tables, const KernelState& kernel);
 void record_crash_loss(OpenFile& file);
 Task<> wait_for_previous_mutations(ClientTables tables);

@@ -23,6 +23,9 @@ enum class RestartRecord : uint8_t {
   kReadHead,           // A serial number.
   kFileLocation,       // A hash of the parent node and the name.
   kTimedReply,         // A serial number.
+  kUnfinishedWrite,    // A serial number.
+  kLookupSequence,     // The thread.
+  kLaterOpener,        // The inode and the handle.
 };
 
 struct RestartKey {

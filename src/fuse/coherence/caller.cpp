@@ -2,14 +2,32 @@
 
 #include <algorithm>
 
+#include "client/upgrade/restart_log.h"
 #include "fuse/coherence/mount_state.h"
 #include "fuse/procfs/thread_inspection.h"
 
 namespace dcfs::fuse {
 
+using client::RestartRecord::kLaterOpener;
+
+void LockAttribution::recover_later_openers() {
+  for (const client::RestartLog::Entry& entry : restart_log_.list_entries(kLaterOpener)) {
+    entry.decode(later_openers_[{entry.ids[0], entry.ids[1]}]);
+  }
+}
+
+void LockAttribution::record_open_after_loss(InodeId inode, FileHandle handle, uint32_t process_id) {
+  later_openers_[{inode, handle}] = process_id;
+  restart_log_.put({kLaterOpener, {inode, handle}}, process_id);
+}
+
+void LockAttribution::record_release(InodeId inode, FileHandle handle) {
+  if (later_openers_.erase({inode, handle}) > 0) restart_log_.erase({kLaterOpener, {inode, handle}});
+}
+
 void LockAttribution::record_close(InodeId inode, FileHandle handle, uint64_t thread_id) {
   const auto opener = later_openers_.find({inode, handle});
-  if (opener != later_openers_.end() && opener->second == get_process_id(thread_id)) later_openers_.erase(opener);
+  if (opener != later_openers_.end() && opener->second == get_process_id(thread_id)) record_release(inode, handle);
 }
 
 bool LockAttribution::is_holder(uint64_t thread_id, const LockHolder& lock) const {

@@ -6,6 +6,10 @@
 #include "client/types/file_types.h"
 #include "fuse/transport/request.h"
 
+namespace dcfs::client {
+class RestartLog;
+}
+
 namespace dcfs::fuse {
 
 struct MountState;
@@ -21,16 +25,17 @@ using OpenerProcessIds = std::map<std::pair<InodeId, FileHandle>, uint32_t>;
 class LockAttribution {
  public:
   // `is_handle_usable` must return false for a handle that was open when a lock on its file was lost.
-  LockAttribution(dev_t device, std::function<bool(FileHandle)> is_handle_usable)
-      : device_(device), is_handle_usable_(std::move(is_handle_usable)) {}
+  LockAttribution(dev_t device, std::function<bool(FileHandle)> is_handle_usable, client::RestartLog& restart_log)
+      : device_(device), is_handle_usable_(std::move(is_handle_usable)), restart_log_(restart_log) {}
+
+  // Loads the opens of a crashed process.
+  void recover_later_openers();
 
   // For an open of a file that has a lost lock.
-  void record_open_after_loss(InodeId inode, FileHandle handle, uint32_t process_id) {
-    later_openers_[{inode, handle}] = process_id;
-  }
+  void record_open_after_loss(InodeId inode, FileHandle handle, uint32_t process_id);
   // For each close of a descriptor.
   void record_close(InodeId inode, FileHandle handle, uint64_t thread_id);
-  void record_release(InodeId inode, FileHandle handle) { later_openers_.erase({inode, handle}); }
+  void record_release(InodeId inode, FileHandle handle);
 
   // Also true if the mount cannot read the descriptor table of the thread.
   bool is_holder(uint64_t thread_id, const LockHolder& lock) const;
@@ -40,6 +45,7 @@ class LockAttribution {
 
   const dev_t device_;
   const std::function<bool(FileHandle)> is_handle_usable_;
+  client::RestartLog& restart_log_;
   OpenerProcessIds later_openers_;  // Of the handles that were opened after a loss, until their opener closes one.
 };
 

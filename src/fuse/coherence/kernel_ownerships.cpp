@@ -71,9 +71,9 @@ Task<> KernelOwnerships::wait_for_update(NodeId node) {
 void KernelOwnerships::record_reply(NodeId node, const proto::Attributes& attributes) {
   const auto [entry, is_new] = nodes_.try_emplace(node);
   Node& cached = entry->second;
+  const Node previous = cached;
   if (!is_new && !cached.has_ownership(attributes.mode(), attributes.user_id(), attributes.group_id())) {
     cached.state = State::kChanged;
-    update_restart_record(node, cached);
   }
   cached.inode = attributes.inode_id();
   cached.mode = attributes.mode();
@@ -84,6 +84,7 @@ void KernelOwnerships::record_reply(NodeId node, const proto::Attributes& attrib
   cached.access_time_ns = attributes.access_time_ns();
   cached.modification_time_ns = attributes.modification_time_ns();
   cached.change_time_ns = attributes.change_time_ns();
+  if (!is_new && cached != previous) update_restart_record(node, cached);
 }
 
 void KernelOwnerships::record_unconditional_reply(NodeId node, const proto::Attributes& attributes) {
@@ -101,7 +102,8 @@ void KernelOwnerships::add_reference(NodeId node, const proto::Attributes& attri
 void KernelOwnerships::update_restart_record(NodeId id, const Node& node) {
   const client::RestartKey key{client::RestartRecord::kNode, {id}};
   if (node.reference_count == 0) return restart_log_.erase(key);
-  restart_log_.put(key, node.inode, node.reference_count, node.mode, node.user_id, node.group_id, node.state);
+  restart_log_.put(key, node.inode, node.reference_count, node.mode, node.user_id, node.group_id, node.state, node.size,
+                   node.device_number, node.access_time_ns, node.modification_time_ns, node.change_time_ns);
 }
 
 void KernelOwnerships::remove_references(NodeId node, uint64_t count) {

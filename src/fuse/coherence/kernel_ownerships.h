@@ -50,6 +50,7 @@ class KernelOwnerships {
       return mode == other_mode && user_id == other_user_id && group_id == other_group_id;
     }
     proto::Attributes make_attributes() const;
+    bool operator==(const Node&) const = default;
 
     InodeId inode = 0;
     uint64_t reference_count = 0;

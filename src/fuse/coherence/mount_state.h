@@ -17,11 +17,13 @@ struct MountState {
              std::unique_ptr<SupervisorMemory> memory, std::shared_ptr<const OpenerProcessIds> opener_ids)
       : lock_attribution(std::make_shared<LockAttribution>(
             channel.get_mount_point().get_device(),
-            [&file_system](FileHandle handle) { return file_system.check_readable(handle).is_ok(); })),
+            [&file_system](FileHandle handle) { return file_system.check_readable(handle).is_ok(); },
+            file_system.get_restart_log())),
         openers(std::move(opener_ids)),
         nodes(&file_system.get_restart_log(),
               std::max(channel.get_restart_memory().get_header().root_inode, kRootInode)),
         file_locations(file_system.get_restart_log()),
+        renames(file_system.get_restart_log()),
         notifier(std::move(threads), channel.get_mount_point(), openers),
         sizes(file_system, channel, notifier),
         ownerships(notifier, file_system.get_restart_log()),

@@ -40,6 +40,7 @@ struct SplitIoTracker::Split {
   bool is_current = false;  // Of a read: `data` was current when the next request had arrived.
   Buffer written_ahead;     // Of a write: the bytes from `offset` that were written together with the last request.
   ReadHeadLog::Record head_record;
+  UnfinishedWriteLog::Record write_record;
   FileHandle handle = 0;
   CallContinuation call;  // These three are of the last request.
   uint64_t request_id = 0;
@@ -250,22 +251,29 @@ Task<Result<uint64_t>> SplitIoTracker::write(FileHandle handle, uint64_t offset,
   const Result<uint64_t> result =
       co_await write_request(key, *in_flight_request, std::move(data), call, options, std::move(caller));
   file_system_.record_write(inode, start_time, length, result.get_status());
-  if (!result.is_ok()) record_failed_part(*in_flight_request, call, result.get_status());
+  if (!result.is_ok()) record_failed_part(key, *in_flight_request, call, result.get_status());
   co_return result;
 }
 
-void SplitIoTracker::record_failed_part(InFlightRequest& in_flight_request, const CallContinuation& call,
-                                        const Status& status) {
+void SplitIoTracker::record_failed_part(const Key& key, InFlightRequest& in_flight_request,
+                                        const CallContinuation& call, const Status& status) {
   if (in_flight_request.has_stored_end_ || !call.may_continue || call.will_continue) return;
   if (in_flight_request.next_ != nullptr) {
     in_flight_request.next_->previous_failure_ = status;
   } else if (is_latest(in_flight_request) && !failed_parts_.contains(in_flight_request.caller_) &&
              (in_flight_request.is_asynchronous_ || call.has_max_length)) {
-    failed_parts_[in_flight_request.caller_] = {in_flight_request.range_.end, in_flight_request.id_,
-                                                in_flight_request.is_asynchronous_, status};
+    store_failed_part(
+        key, {in_flight_request.range_.end, in_flight_request.id_, in_flight_request.is_asynchronous_, status});
     timers_.spawn(erase_failed_part_after_call(in_flight_request.caller_, in_flight_request.id_, call,
                                                in_flight_request.range_.get_length()));
   }
+}
+
+void SplitIoTracker::store_failed_part(const Key& key, FailedPart part) {
+  if (part.end % kBlockSize != 0) {
+    part.restart_record = unfinished_writes_.add_write({key.inode, key.thread_id, key.handle, part.end});
+  }
+  failed_parts_[{key.inode, key.thread_id}] = std::move(part);
 }
 
 Task<> SplitIoTracker::erase_failed_part_after_call(std::pair<InodeId, uint64_t> caller, uint64_t request_id,
@@ -343,7 +351,18 @@ Task<Status> SplitIoTracker::complete_last_block(Split& split, FileHandle handle
 Task<Result<uint64_t>> SplitIoTracker::write_request(Key key, InFlightRequest& in_flight_request, Buffer data,
                                                      CallContinuation call, FileWriteOptions options, Caller caller) {
   std::unique_ptr<Split> split = co_await take_split(key, in_flight_request);
+  split->write_record = nullptr;  // A crash now fails this request.
   if (!call.is_later_part) DCFS_CO_RETURN_IF_ERROR(limit_contended_append(key.inode, *split));
+  if (const auto recovered = unfinished_writes_.take_recovered_write(key.inode, key.thread_id, key.handle,
+                                                                     in_flight_request.range_.begin)) {
+    if (recovered->append_end) {
+      stalled_appends_[key] = {recovered->next_offset, *recovered->append_end};
+    } else if (in_flight_request.previous_failure_.is_ok()) {
+      co_return make_error(ErrorCode::kIoError,
+                           "the mount has restarted between two parts of a write, at offset {} of inode {}",
+                           recovered->next_offset, to_inode_number(key.inode));
+    }
+  }
   if (const auto stalled = stalled_appends_.extract(key);
       stalled && stalled.mapped().request_end == in_flight_request.range_.begin) {
     split->offset = stalled.mapped().file_end;
@@ -425,8 +444,8 @@ Task<Result<uint64_t>> SplitIoTracker::write_request(Key key, InFlightRequest& i
         !status.is_ok()) {
       // The next part of an asynchronous call can arrive after any delay.
       if (!call.will_continue && is_latest(in_flight_request))
-        failed_parts_[in_flight_request.caller_] = {in_flight_request.range_.end, in_flight_request.id_,
-                                                    /*is_asynchronous=*/true, status, key.handle};
+        store_failed_part(
+            key, {in_flight_request.range_.end, in_flight_request.id_, /*is_asynchronous=*/true, status, key.handle});
       if (failure.is_ok()) short_length = whole_blocks_length;
       failure = status;
       call.will_continue = false;
@@ -478,6 +497,10 @@ void SplitIoTracker::store_split(const Key& key, std::unique_ptr<Split> split, I
   if (stored && stored->call.will_continue && !split->call.will_continue) return;
   if (split->range_lock.is_active())
     timers_.spawn(erase_split_after_call(key, split->request_id, split->call, in_flight_request.range_.get_length()));
+  if (is_append || (key.is_write && split->request_range.end % kBlockSize != 0)) {
+    split->write_record = unfinished_writes_.add_write({key.inode, key.thread_id, key.handle, split->request_range.end,
+                                                        is_append ? std::optional(split->offset) : std::nullopt});
+  }
   stored = std::move(split);
 }
 
@@ -522,7 +545,7 @@ Task<> SplitIoTracker::erase_split_after_call(Key key, uint64_t request_id, Call
                                       is_blocked));
   const std::unique_ptr<Split> split = std::move(splits_.extract(key).mapped());
   if (key.is_write && split->write->is_append() && detector.has_timed_out())
-    stalled_appends_[key] = {split->request_range.end, split->offset};
+    stalled_appends_[key] = {split->request_range.end, split->offset, split->write_record};
 }
 
 Task<Status> SplitIoTracker::close(FileHandle handle) {
@@ -530,11 +553,13 @@ Task<Status> SplitIoTracker::close(FileHandle handle) {
   std::erase_if(stalled_appends_, [handle](const auto& entry) { return entry.first.handle == handle; });
   std::erase_if(failed_parts_, [handle](const auto& entry) { return entry.second.handle == handle; });
   read_heads_.close_handle(handle);
+  unfinished_writes_.close_handle(handle);
   return file_system_.close(handle);
 }
 
 void SplitIoTracker::end_call(InodeId inode, uint64_t thread_id) {
   read_heads_.end_call(inode, thread_id);
+  unfinished_writes_.end_call(inode, thread_id);
   splits_.erase(splits_.lower_bound({inode, thread_id}), splits_.lower_bound({inode, thread_id + 1}));
 }
 
@@ -542,6 +567,13 @@ void SplitIoTracker::end_aborted_writes(InodeId inode) {
   for (auto entry = splits_.lower_bound({inode}); entry != splits_.end() && entry->first.inode == inode;) {
     entry = entry->first.is_write && entry->second->call.will_continue ? splits_.erase(entry) : std::next(entry);
   }
+}
+
+void SplitIoTracker::end_calls_of_exited_threads() {
+  std::erase_if(splits_, [](const auto& entry) {
+    const CallContinuation& call = entry.second->call;
+    return call.will_continue && call.get_thread_status(call.thread_id).state == ThreadStatus::State::kExited;
+  });
 }
 
 Task<> SplitIoTracker::complete_all_writes() {

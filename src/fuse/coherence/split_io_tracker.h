@@ -10,6 +10,7 @@
 #include "common/scope_exit.h"
 #include "fuse/coherence/call_continuation.h"
 #include "fuse/coherence/read_head_log.h"
+#include "fuse/coherence/unfinished_write_log.h"
 
 namespace dcfs::fuse {
 
@@ -111,6 +112,8 @@ class SplitIoTracker {
   // For a request that has `inode` locked exclusively. A write that still expects a part has then returned a short
   // count, so this ends it.
   void end_aborted_writes(InodeId inode);
+  // A thread that was killed between two requests sends nothing further.
+  void end_calls_of_exited_threads();
   // For a mount that reads no further request: writes the last bytes of the calls that now return a short count.
   Task<> complete_all_writes();
   // Tells that no append of another thread to `inode` continues.
@@ -137,11 +140,13 @@ class SplitIoTracker {
     bool is_asynchronous = false;
     Status status;
     FileHandle handle = 0;  // If set, the record lasts until the thread's next request or the close of this handle.
+    UnfinishedWriteLog::Record restart_record = nullptr;
   };
   // An append whose range lock has timed out while its thread may still have been in the call.
   struct StalledAppend {
     uint64_t request_end = 0;  // The kernel's offset.
     uint64_t file_end = 0;
+    UnfinishedWriteLog::Record restart_record = nullptr;
   };
 
   // Removes and returns the split that the request continues, or else returns a new one.
@@ -156,7 +161,9 @@ class SplitIoTracker {
   Task<Result<uint64_t>> write_request(Key key, InFlightRequest& in_flight_request, Buffer data, CallContinuation call,
                                        FileWriteOptions options, Caller caller);
   // Keeps the next part of an asynchronous call, which the kernel sends all the same, from writing half a block.
-  void record_failed_part(InFlightRequest& in_flight_request, const CallContinuation& call, const Status& status);
+  void record_failed_part(const Key& key, InFlightRequest& in_flight_request, const CallContinuation& call,
+                          const Status& status);
+  void store_failed_part(const Key& key, FailedPart part);
   Task<> erase_failed_part_after_call(std::pair<InodeId, uint64_t> caller, uint64_t request_id, CallContinuation call,
                                       uint64_t length);
   // Writes the unbuffered bytes of `split` together with the rest of their block. On failure it drops them.
@@ -176,6 +183,7 @@ class SplitIoTracker {
   const LockRequester request_inode_lock_;
   std::function<bool()> is_channel_delaying_;
   ReadHeadLog read_heads_{file_system_.get_restart_log()};
+  UnfinishedWriteLog unfinished_writes_{file_system_.get_restart_log()};
   std::map<Key, StalledAppend> stalled_appends_;                              // Until the next write of that key.
   std::map<std::pair<InodeId, uint64_t>, InFlightRequest*> latest_arrivals_;  // By thread id, while in progress.
   std::map<Key, std::unique_ptr<Split>> splits_;                              // Those between two requests.

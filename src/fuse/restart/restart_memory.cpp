@@ -23,6 +23,12 @@ uint64_t get_pipe_id(int pipe) {
 
 }  // namespace
 
+void RestartMemory::SavedText::store(std::string_view text) {
+  if (text == load()) return;
+  size = 0;
+  if (text.size() <= bytes.size()) size = text.copy(bytes.data(), bytes.size());
+}
+
 Result<RestartMemory> RestartMemory::create() {
   UniqueDescriptor file(::memfd_create("dcfs-restart", MFD_CLOEXEC));
   if (file.get() >= 0 && ::ftruncate(file.get(), kSize) == 0) return attach(std::move(file));

@@ -18,6 +18,15 @@ class RestartMemory {
  public:
   static constexpr size_t kLogSize = 2 * kGiB;
 
+  // The contents of a file. It is empty if the file exceeds the capacity, or if a crash has interrupted store().
+  struct SavedText {
+    void store(std::string_view text);
+    std::string load() const { return {bytes.data(), size}; }
+
+    std::atomic<uint64_t> size;
+    std::array<char, 256 * kKiB> bytes;
+  };
+
   // It is zero at first. Fields may only be appended.
   struct Header {
     std::atomic<bool> is_restartable;  // From the INIT request until the mount begins to stop.
@@ -31,6 +40,9 @@ class RestartMemory {
     std::array<char, PATH_MAX> mount_path;
     uint64_t root_inode;  // The mounted directory. 0 stands for the root directory of the file system.
     uint64_t client_id;
+    // Both are empty in a mount of release 0.4.
+    SavedText config;
+    SavedText credential;
   };
 
   static Result<RestartMemory> create();

@@ -133,6 +133,7 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const Ke
                         inherited ? RestartMemory::attach(UniqueDescriptor(inherited->restart_memory_descriptor))
                                   : RestartMemory::create());
   DCFS_RETURN_IF_ERROR(inherited ? adopt_session(*inherited) : mount_session(mount_point, fuse_options, operations));
+  commits_each_write_ = !is_block_mount_ && !fuse_options.is_asynchronous;
   mount_point_ = inherited ? MountPoint(inherited->mount_path, inherited->mount_device) : MountPoint(mount_point);
   request_slots_ = restart_memory_.open_request_slots(get_descriptor());
 
@@ -355,6 +356,8 @@ void Channel::process_request(std::span<char> bytes) {
     init_request_.assign(bytes.data(), bytes.size());
     if (init_handler_) init_handler_();
     can_map_direct_io_files_ &= (init.flags & FUSE_INIT_EXT) && (init.flags2 & kAllowSharedMmapFlag);
+  } else if (header->opcode == FUSE_WRITE && commits_each_write_) {
+    reinterpret_cast<fuse_write_in*>(header + 1)->flags |= O_DSYNC;
   } else if (header->opcode == FUSE_SYNCFS && !sync_device_) {  // Otherwise libfuse answers ENOSYS.
     header->opcode = FUSE_FSYNCDIR;
     request.size = header->len = sizeof(fuse_in_header) + sizeof(fuse_fsync_in);

@@ -132,6 +132,8 @@ class Channel {
   fuse_session* session_ = nullptr;
   MountPoint mount_point_;
   bool is_block_mount_ = false;
+  // The mount gets no SYNCFS. The superblock's flag is not enough: a remount can clear it, and 0.4.0 did not set it.
+  bool commits_each_write_ = false;
   bool is_inherited_ = false;
   std::string init_request_;
   std::function<void()> init_handler_;

@@ -117,6 +117,7 @@ Result<KernelOptions> convert_mount_options(const std::string& source, const std
     result.has_sync_mode |= ((known->set_flags | known->cleared_flags) & MS_SYNCHRONOUS) != 0;
     result.libfuse_options += "," + option;
   }
+  result.is_asynchronous = result.has_sync_mode && !(result.mount_flags & MS_SYNCHRONOUS);
   return result;
 }
 

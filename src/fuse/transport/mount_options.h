@@ -10,10 +10,11 @@
 namespace dcfs::fuse {
 
 struct KernelOptions {
-  std::string source;           // For the mount table.
-  std::string libfuse_options;  // The argument of libfuse's -o.
-  uint64_t mount_flags = 0;     // The same options for mount(2).
-  bool has_sync_mode = false;   // The options include `sync` or `async`.
+  std::string source;            // For the mount table.
+  std::string libfuse_options;   // The argument of libfuse's -o.
+  uint64_t mount_flags = 0;      // The same options for mount(2).
+  bool has_sync_mode = false;    // The options include `sync` or `async`.
+  bool is_asynchronous = false;  // The last of those two is `async`.
   bool refuses_writable_mappings = false;
   bool is_unprivileged = false;  // The mount also serves callers that it cannot see or trace.
   bool forces_sync_device = false;

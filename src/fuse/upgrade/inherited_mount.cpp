@@ -14,6 +14,7 @@
 #include "common/pointer_array.h"
 #include "common/scope_exit.h"
 #include "fuse/supervisor/supervisor_process.h"
+#include "fuse/upgrade/mount_dependencies.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -62,7 +63,10 @@ struct Invocation {
     for (std::string argument; std::getline(stream, argument, '\0');) invocation.arguments.push_back(argument);
     invocation.variables = {
         fmt::format("{}={} {}", kStateVariable, client::kStateVersion, invocation.state_file.get())};
-    for (char** variable = environ; *variable != nullptr; ++variable) invocation.variables.emplace_back(*variable);
+    for (char** variable = environ; *variable != nullptr; ++variable) {
+      std::string filtered = remove_paths_through_mount(*variable, mount.channel.mount_device);
+      if (!filtered.empty()) invocation.variables.push_back(std::move(filtered));
+    }
     return invocation;
   }
 

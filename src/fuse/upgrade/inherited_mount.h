@@ -39,7 +39,8 @@ struct InheritedMount {
 // starts.
 Result<std::optional<InheritedMount>> take_inherited_mount();
 
-// Both run the file of the descriptor `executable` with the arguments and the environment of this process.
+// Both run the file of the descriptor `executable` with the arguments and the environment of this process, after
+// remove_paths_through_mount().
 // Runs it as a child. If that fails, the error has its standard error.
 Task<Status> run_dry_run(int executable, InheritedMount mount);
 // Replaces the program of this process. Returns only on failure.

@@ -10,10 +10,12 @@ namespace dcfs::fuse {
 // two requests of one system call.
 class StateSerializer : public client::StateArchive<StateSerializer> {
  public:
-  static Status check_quiescent(const RequestServer& server) {
-    const MountState& state = server.state_.value();
+  static Status check_quiescent(RequestServer& server) {
+    MountState& state = server.state_.value();
+    state.split_io_tracker.end_calls_of_exited_threads();
     const Channel& channel = *server.channel_;
-    const size_t request_count = server.operations_.operations_.size() + server.files_.value().closes_.get_task_count();
+    const size_t request_count = server.operations_.operations_.size() +
+                                 server.files_.value().closes_.get_task_count() + server.replay_task_.get_task_count();
     const size_t notification_count = state.notifier.threads_->completion_handlers_.size() +
                                       (channel.sent_barrier_count_ - channel.received_barrier_count_);
     size_t call_count = state.split_io_tracker.splits_.size() + state.truncations.preparations_.size();
@@ -44,6 +46,8 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
       const auto [inode, handle, owner] = record.ids;
       server.locks_.record_lock_owners_[{inode, handle}].insert(owner);
     }
+    state.renames.recover_sequences();
+    state.lock_attribution->recover_later_openers();
     KernelState kernel{.handles = {}, .pages = list_cached_pages(page_records)};
     for (const auto& record : log.list_entries(kFileHandle)) {
       const FileHandle handle = record.ids[0];
@@ -210,7 +214,8 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
   static void recover_node(MountState& state, const client::RestartLog::Entry& record) {
     const NodeId id = record.ids[0];
     KernelOwnerships::Node& node = state.ownerships.nodes_[id];
-    record.decode(node.inode, node.reference_count, node.mode, node.user_id, node.group_id, node.state);
+    record.decode(node.inode, node.reference_count, node.mode, node.user_id, node.group_id, node.state, node.size,
+                  node.device_number, node.access_time_ns, node.modification_time_ns, node.change_time_ns);
     if (id != node.inode) {
       state.nodes.nodes_[id] = {.inode = node.inode, .reference_count = node.reference_count};
       state.nodes.alias_count_ = std::max(state.nodes.alias_count_, id);
@@ -257,6 +262,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
 
   static void start_tasks(RequestServer& server) {
     server.state_.value().split_io_tracker.read_heads_.recover_heads();
+    server.state_.value().split_io_tracker.unfinished_writes_.recover_writes();
     recover_nested_mounts(server.state_.value(), server.file_system_.get_restart_log());
     CachedSizes& sizes = server.state_.value().sizes;
     for (auto& [handle, file] : server.files_.value().open_files_) {
@@ -272,21 +278,42 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     }
   }
 
-  // Adding the names in the order of their positions reproduces those positions.
+  // Adding the names in the order of their positions reproduces those positions. In version 1, `names` also has those
+  // of the full chunks.
   void transfer_positions(DirectoryPositions& positions, NameChunkPool& pool) {
     std::vector<std::string> names;
-    names.reserve(positions.get_count());
-    for (size_t index = 0; index < positions.get_ordered_count(); ++index) {
-      names.emplace_back(positions.get_ordered_name(index));
+    names.reserve(positions.last_chunk_.name_ends.size() + positions.inserted_names_.size());
+    for (size_t index = 0; index < positions.last_chunk_.name_ends.size(); ++index) {
+      names.emplace_back(positions.last_chunk_.get_name(index));
     }
     names.insert(names.end(), positions.inserted_names_.begin(), positions.inserted_names_.end());
-    transfer(names, positions.skipped_count_, positions.recovered_names_);
+    transfer(names, positions.skipped_count_, positions.recovered_names_, [&] {
+      size_t chunk_count = positions.full_chunks_.size();
+      transfer(chunk_count);
+      positions.full_chunks_.resize(chunk_count);
+      for (std::shared_ptr<const NameChunk>& chunk : positions.full_chunks_) transfer_chunk(chunk, pool);
+    });
     if (!is_loading()) return;
     for (const std::string& name : names) positions.add_name(name, pool);
   }
+
+  // Only the first stream with a chunk has its names, and the others have its index.
+  void transfer_chunk(std::shared_ptr<const NameChunk>& chunk, NameChunkPool& pool) {
+    size_t index = is_loading() ? 0 : chunk_indexes_.try_emplace(chunk.get(), chunks_.size()).first->second;
+    transfer(index);
+    if (index == chunks_.size()) {
+      NameChunk contents = is_loading() ? NameChunk() : *chunk;
+      transfer(contents.names, contents.name_ends);
+      chunks_.push_back(is_loading() ? pool.share_chunk(std::move(contents)) : chunk);
+    }
+    chunk = chunks_.at(index);
+  }
+
+  std::vector<std::shared_ptr<const NameChunk>> chunks_;
+  std::unordered_map<const NameChunk*, size_t> chunk_indexes_;
 };
 
-Status check_tables_quiescent(const RequestServer& server) { return StateSerializer::check_quiescent(server); }
+Status check_tables_quiescent(RequestServer& server) { return StateSerializer::check_quiescent(server); }
 
 bool is_call_in_progress(const RequestServer& server, const fuse_in_header& request) {
   return StateSerializer::is_call_in_progress(server, request.nodeid, request.pid);

@@ -13,7 +13,7 @@ class RequestServer;
 class SupervisorMemory;
 
 // Returns kBusy while a request, a notification or a split call is in progress.
-Status check_tables_quiescent(const RequestServer& server);
+Status check_tables_quiescent(RequestServer& server);
 // True if the thread of `request` is in a call whose earlier requests have left state that expires.
 bool is_call_in_progress(const RequestServer& server, const fuse_in_header& request);
 

@@ -27,8 +27,15 @@ Status check_caller_privileges(const fuse_in_header& request) {
   }
   for (const char* name : {"mnt", "pid", "user"}) {
     std::error_code error;
-    if (!std::filesystem::equivalent(fmt::format("/proc/{}/ns/{}", request.pid, name),
-                                     fmt::format("/proc/self/ns/{}", name), error)) {
+    const auto caller_namespace =
+        std::filesystem::read_symlink(fmt::format("/proc/{}/ns/{}", request.pid, name), error);
+    if (error == std::errc::permission_denied) {
+      return make_error(ErrorCode::kNotPermitted,
+                        "the mount lacks CAP_SYS_PTRACE, so it can inspect only a caller with exactly its own group id "
+                        "{}, capabilities {:#x} and user namespace. Run the command like the mount, or through setpriv",
+                        ::getegid(), capabilities);
+    }
+    if (error || caller_namespace != std::filesystem::read_symlink(fmt::format("/proc/self/ns/{}", name), error)) {
       return make_error(ErrorCode::kNotPermitted, "the caller must be in the {} namespace of the mount's process {}",
                         name, ::getpid());
     }

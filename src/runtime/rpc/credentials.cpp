@@ -166,6 +166,7 @@ Result<Credential> Credential::parse(const std::string& pem) {
   Credential credential;
   DCFS_ASSIGN_OR_RETURN(const PeerIdentity holder, openssl::get_certificate_identity(identity.certificate.get()));
   credential.identity_ = holder;
+  credential.pem_ = std::make_shared<const std::string>(pem);
   DCFS_ASSIGN_OR_RETURN(credential.tls_context_, create_tls_context(identity, authority.get()));
   credential.cluster_id_ = compute_cluster_id(authority.get());
   credential.authority_ = std::move(authority);

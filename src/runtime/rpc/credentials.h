@@ -19,10 +19,13 @@ class TicketIssuer;
 class Credential {
  public:
   static Result<Credential> load(const std::filesystem::path& path);
+  static Result<Credential> parse(const std::string& pem);
 
   // Writes a new, unregistered key for this cluster to the new file `path`.
   Result<KeyDigest> generate_team_credential(const std::filesystem::path& path) const;
 
+  // The argument of parse(). It has the private key.
+  const std::string& get_pem() const { return *pem_; }
   Role get_role() const { return identity_.role; }
   CredentialId get_credential_id() const { return identity_.get_credential_id(); }
   const ClusterId& get_cluster_id() const { return cluster_id_; }
@@ -34,8 +37,8 @@ class Credential {
 
  private:
   Credential() = default;
-  static Result<Credential> parse(const std::string& pem);
 
+  std::shared_ptr<const std::string> pem_;
   PeerIdentity identity_;
   std::shared_ptr<x509_st> authority_;
   ClusterId cluster_id_;

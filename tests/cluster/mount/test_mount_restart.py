@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import re
+import subprocess
 import sys
 import termios
 import time
@@ -107,6 +108,78 @@ def test_a_split_read_returns_no_torn_block_across_a_restart(cluster, shape):
             assert find_torn_block(data[:1] * OFFSET + data) is None
         else:
             assert data == b"o" * buffer.size
+
+
+@pytest.mark.parametrize("shape", CALL_SHAPES)
+def test_a_split_write_tears_no_block_across_a_restart(cluster, shape):
+    first, second = cluster.mount(), cluster.mount()
+    (second / "file").write_bytes(b"o" * FILE_SIZE)
+    buffer = StallingBuffer(cluster, shape)
+    with open_descriptor(first / "file", os.O_WRONLY) as descriptor:
+        with buffer.stall(buffer.write, descriptor) as call:
+            with open_descriptor(second / "file", os.O_WRONLY) as writer:
+                os.write(writer, b"w" * FILE_SIZE)
+            crash_and_restart(first)
+        assert call.result() < buffer.size
+    assert (second / "file").read_bytes() == b"w" * FILE_SIZE
+
+
+def test_an_append_stays_contiguous_across_a_restart(cluster):
+    first, second = cluster.mount(), cluster.mount()
+    (second / "file").write_bytes(b"")
+    buffer = StallingBuffer(cluster, "plain")
+    with open_descriptor(first / "file", os.O_WRONLY | os.O_APPEND) as descriptor:
+        with buffer.stall(buffer.write, descriptor) as call:
+            # This waits until the stalled append has lost its range lock, and commits its first part.
+            with open_descriptor(second / "file", os.O_WRONLY | os.O_APPEND) as writer:
+                os.write(writer, b"w")
+            crash_and_restart(first)
+        length = call.result()
+    assert length < buffer.size
+    assert (second / "file").read_bytes() == b"n" * length + b"w"
+
+
+def test_a_removed_inode_keeps_its_attributes(mounts):
+    path = mounts[0] / "file"
+    path.write_bytes(b"data")
+    with open_descriptor(path, os.O_PATH) as descriptor:
+        path.unlink()
+        time.sleep(2)  # The shard purges the inode.
+        expected = os.fstat(descriptor)
+        crash_and_restart(mounts[0])
+        actual = os.fstat(descriptor)
+    assert (actual.st_size, actual.st_mtime_ns) == (4, expected.st_mtime_ns)
+
+
+def test_a_repaired_loss_stays_repaired(cluster):
+    mount = cluster.mount()
+    script = (
+        "import os, sys; os.write(os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY), b'a'); print(flush=True); input()"
+    )
+    command = [sys.executable, "-c", script, mount / "file"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+        writer.stdout.readline()
+        crash_and_restart(mount)
+        writer.kill()
+    (mount / "file").write_bytes(b"new")
+    crash_and_restart(mount)
+    with open_descriptor(mount / "file", os.O_WRONLY) as descriptor:
+        os.fsync(descriptor)
+
+
+def test_a_process_that_opened_a_file_after_a_lost_lock_continues(cluster, mounts):
+    first, second = mounts
+    script = "import fcntl, sys; fcntl.flock(file := open(sys.argv[1], 'w'), fcntl.LOCK_EX); print(flush=True); input()"
+    command = [sys.executable, "-c", script, first / "lock"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        with cluster.pause_mount(first), open(second / "lock") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+        (first / "before").mkdir()
+        with open(first / "lock") as file:
+            crash_and_restart(first)
+            (first / "after").mkdir()
+        holder.kill()
 
 
 def test_other_mounts_forget_the_size_of_lost_appends(mounts):

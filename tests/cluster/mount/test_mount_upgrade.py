@@ -10,6 +10,7 @@ import re
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -29,6 +30,7 @@ from system_calls import (
 from test_cached_sizes import check_appends_after_racing_shrinks
 from test_mapping_races import requires_x86_64
 from test_mappings import map_file, repeat_for, run_concurrently, write_synced
+from test_split_calls import FILE_SIZE, StallingBuffer
 from test_supervisor import list_supervisors, load_after_write_during_pause
 
 
@@ -257,6 +259,26 @@ def test_no_call_fails_under_load_from_two_mounts(mounts):
     assert len(records) == sum(counts[:2])
     assert memoryview((mounts[1] / "counters").read_bytes()).cast("Q")[:2].tolist() == counts[2:4]
     assert int.from_bytes((mounts[1] / "locked").read_bytes()) == sum(counts[4:6])
+
+
+def test_a_thread_that_was_killed_in_a_split_read_blocks_no_upgrade(cluster):
+    mount = cluster.mount()
+    (mount / "file").write_bytes(bytes(FILE_SIZE))
+    buffer = StallingBuffer(cluster, "plain")
+    with open_descriptor(mount / "file", os.O_RDONLY | os.O_DIRECT) as descriptor:
+        buffer.daemon.send_signal(signal.SIGSTOP)
+        if (child := os.fork()) == 0:
+            # Only the last thread of a process closes its descriptors.
+            for _ in range(4):
+                threading.Thread(target=buffer.read, args=[descriptor]).start()
+            time.sleep(60)
+            os._exit(1)
+        time.sleep(1)
+        os.kill(child, signal.SIGKILL)
+        buffer.daemon.send_signal(signal.SIGCONT)
+        os.waitpid(child, 0)
+        upgrade_mount(mount)
+        assert os.pread(descriptor, 1, 0) == b"\0"
 
 
 def test_the_mount_continues_if_the_new_program_cannot_start(cluster):

@@ -71,3 +71,19 @@ def test_an_explicit_sync_mode_allows_writable_mappings(cluster, option):
             mapping.write(b"new")
             mapping.flush()
         assert (cluster.mount() / "file").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("options", [[], ["sync"]], ids=["default", "sync"])
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_a_write_after_a_remount_survives_a_crash(cluster, options, is_upgraded):
+    with mount_without_loop_device(cluster, ["norestart", *options]) as (mount, process):
+        namespace, mount_point = ["nsenter", "--mount", f"--target={process.pid}"], cluster.directory / "private"
+        run_command(*namespace, "mount", "--internal-only", "-o", "remount,async", mount_point)
+        assert not os.statvfs(mount).f_flag & os.ST_SYNCHRONOUS
+        if is_upgraded:
+            run_command(*namespace, *cluster.client_command, "mount", "--upgrade", mount_point)
+        os.write(descriptor := os.open(mount / "file", os.O_CREAT | os.O_WRONLY), b"data")
+        sync_file_system(descriptor)
+        process.kill()
+    LIBC.close(descriptor)
+    assert (cluster.mount() / "file").read_bytes() == b"data"

@@ -6,7 +6,7 @@ import pytest
 from harness import DCFS
 from training_job import run_training_job
 
-MAX_LEVEL = 4
+MAX_LEVEL = 5
 
 
 def create_unfinalized_cluster(prepare_cluster, *arguments, servers=5):

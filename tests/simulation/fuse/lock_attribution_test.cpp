@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include "client/upgrade/restart_log.h"
 #include "fuse/coherence/caller.h"
 #include "simulation/fuse/fake_caller_inspector.h"
 
@@ -13,7 +14,8 @@ class LockAttributionTest : public FakeCallerTest {
   LockAttributionTest() { caller_.files["status"] = fmt::format("Name:\tjob\nTgid:\t{}\n", kThreadId); }
 
   bool is_handle_usable_ = true;
-  LockAttribution locks_{/*device=*/0, [this](FileHandle) { return is_handle_usable_; }};
+  client::RestartLog restart_log_;
+  LockAttribution locks_{/*device=*/0, [this](FileHandle) { return is_handle_usable_; }, restart_log_};
 };
 
 TEST_F(LockAttributionTest, ALockBelongsToItsProcessAndToEachWithTheFileOpenOnThisMount) {
