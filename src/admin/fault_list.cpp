@@ -57,6 +57,10 @@ std::string join_names(std::span<const std::string> names) {
                      names.size() - kMaxListedNameCount);
 }
 
+bool may_lack_pieces(const ClusterStatus& status) {
+  return status.unavailable_count() > 0 || status.is_counting_stripes();
+}
+
 void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
   std::vector<std::string> servers_with_disk_fault;
   for (const Server& server : status.servers()) {
@@ -82,8 +86,9 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
     const auto holders = describe_servers(status, status.servers_needed_for_unavailable_stripes());
     faults.add(Severity::kOutage, "{} stripes have too few pieces to be read or rebuilt; {}",
                status.unavailable_count(),
-               holders.empty() ? "reattach the failed drives, or delete the files that `dcfs fsck` names"
-                               : fmt::format("restart {}, with the same drives", join_names(holders)));
+               holders.empty()
+                   ? "reattach the failed drives. Only if they are destroyed, delete the files that `dcfs fsck` names"
+                   : fmt::format("restart {}, with the same drives", join_names(holders)));
   }
   if (status.unavailable_count() > 0 && status.pinned_raw_bytes() > 0) {
     faults.add(Severity::kWarning,
@@ -115,15 +120,17 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
   }
 }
 
-void add_drive_faults(ServerId server_id, const proto::GetClusterStatus::Drive& drive, FaultCollector& faults) {
+void add_drive_faults(const ClusterStatus& status, ServerId server_id, const proto::GetClusterStatus::Drive& drive,
+                      FaultCollector& faults) {
   const std::string name = describe_drive(server_id, drive.index(), drive.path());
   if (drive.mode() == proto::DRAINING) faults.add(Severity::kNotice, "{} is draining", name);
   if (drive.is_on_probation()) {
     faults.add(Severity::kWarning, "{} keeps failing, so it is on probation and gets no data; replace it", name);
   }
   if (drive.state() != proto::UP) {
-    faults.add(Severity::kFailure, "{} is {}: {}; replace it unless it returns by itself", name,
-               format_state(drive.state()), drive.failure());
+    faults.add(Severity::kFailure, "{} is {}: {}; {}", name, format_state(drive.state()), drive.failure(),
+               may_lack_pieces(status) ? "reattach it, and keep its contents, because stripes may need them"
+                                       : "replace it unless it returns by itself");
     return;
   }
   if (drive.has_allocation_failed()) {
@@ -148,7 +155,7 @@ void add_drive_faults(ServerId server_id, const proto::GetClusterStatus::Drive& 
   }
 }
 
-void add_server_faults(const Server& server, FaultCollector& faults) {
+void add_server_faults(const ClusterStatus& status, const Server& server, FaultCollector& faults) {
   const proto::ServerRecord& record = server.record();
   const std::string name = describe_server(server);
   if (record.mode() != proto::IN_SERVICE) faults.add(Severity::kNotice, "{} is {}", name, describe_mode(record.mode()));
@@ -177,7 +184,7 @@ void add_server_faults(const Server& server, FaultCollector& faults) {
   std::vector<std::string> slow_drives;
   for (const auto& drive : server.drives()) {
     if (drive.mode() == proto::REMOVED) continue;
-    add_drive_faults(record.id(), drive, faults);
+    add_drive_faults(status, record.id(), drive, faults);
     if (drive.is_slow() && drive.state() == proto::UP) {
       slow_drives.push_back(describe_drive(record.id(), drive.index(), drive.path()));
     }
@@ -194,7 +201,7 @@ std::vector<Fault> list_faults(const ClusterStatus& status) {
   FaultCollector faults;
   add_cluster_faults(status, faults);
   for (const Server& server : status.servers()) {
-    if (server.record().mode() != proto::REMOVED) add_server_faults(server, faults);
+    if (server.record().mode() != proto::REMOVED) add_server_faults(status, server, faults);
   }
   return faults.list_by_severity();
 }
@@ -209,8 +216,9 @@ std::string advise_on_lost_quorum(const std::vector<std::string>& silent_servers
         kRecovery);
   }
   return fmt::format(
-      "Restart {}: that is enough, and loses nothing. If they have new addresses, run `dcfs metadata "
-      "confirm-addresses`. Only if their directories are destroyed, {}",
+      "Restart {}: that restores the quorum, and loses nothing. Start any other stopped server too, because stripes "
+      "need its pieces. If they have new addresses, run `dcfs metadata confirm-addresses`. Only if their directories "
+      "are destroyed, {}",
       join_names(silent_servers), kRecovery);
 }
 

@@ -86,11 +86,11 @@ std::string format_progress_bar(const ClusterStatus& status) {
 std::string format_reserve(const ClusterStatus& status) {
   if (!status.has_rebuildable_loss_count()) return {};
   const uint32_t loss_count = status.rebuildable_loss_count();
+  const std::string_view advice = status.health() == proto::GetClusterStatus::HEALTHY
+                                      ? "; repair or add servers, or, if space is the limit, delete files"
+                                      : "; repair or add servers";
   return fmt::format("Reserve   the data of {} more lost failure domain{} can be rebuilt{}\n", loss_count,
-                     loss_count == 1 ? "" : "s",
-                     loss_count < status.current_code().parity_count()
-                         ? "; repair or add servers, or, if space is the limit, delete files"
-                         : "");
+                     loss_count == 1 ? "" : "s", loss_count < status.current_code().parity_count() ? advice : "");
 }
 
 std::string_view explain_redundancy(const ClusterStatus& status) {
@@ -109,6 +109,14 @@ std::string_view explain_redundancy(const ClusterStatus& status) {
   }
 }
 
+// Servers and drives that are away take their free space with them, so a cluster can be full only until they return.
+std::string_view advise_on_full_cluster(const ClusterStatus& status) {
+  if (!status.is_full()) return "";
+  return status.health() == proto::GetClusterStatus::HEALTHY
+             ? "; the cluster is full: delete files or add servers"
+             : "; the cluster is full: first repair the faults below, which can return space";
+}
+
 }  // namespace
 
 std::string format_state(proto::Availability state) { return boost::to_lower_copy(proto::Availability_Name(state)); }
@@ -120,8 +128,7 @@ std::string format_health(const ClusterStatus& status) {
 }
 
 std::string explain_health(const ClusterStatus& status) {
-  return fmt::format("{}{}", explain_redundancy(status),
-                     status.is_full() ? "; the cluster is full: delete files or add servers" : "");
+  return fmt::format("{}{}", explain_redundancy(status), advise_on_full_cluster(status));
 }
 
 std::string describe_capacity(const ClusterStatus& status) {
@@ -138,9 +145,11 @@ std::string describe_capacity(const ClusterStatus& status) {
     pins = fmt::format(", with {} pinned until the next `dcfs metadata backup` or `release-backup`",
                        format_size(status.pinned_raw_bytes()));
   }
-  return fmt::format("{}{} of files; {} of {} raw used{}{}", usage, format_size(status.file_bytes()),
-                     format_size(status.used_raw_bytes()), format_size(status.raw_bytes()), pins,
-                     status.accepts_writes() ? "" : "; not accepting writes");
+  // The manager knows a shard's size only from that shard's leader.
+  const std::string file_size =
+      status.raft_groups_without_quorum().empty() ? format_size(status.file_bytes()) : "an unknown size";
+  return fmt::format("{}{} of files; {} of {} raw used{}{}", usage, file_size, format_size(status.used_raw_bytes()),
+                     format_size(status.raw_bytes()), pins, status.accepts_writes() ? "" : "; not accepting writes");
 }
 
 std::string describe_backup(const ClusterStatus& status) {

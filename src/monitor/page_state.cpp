@@ -101,7 +101,7 @@ Json convert_observation(const Observation& observation) {
       {"backup", describe_backup(status)},
       {"busiest",
        convert_ranking_to_json(observation.busiest_clients, observation.volumes, LoadOrder::kShare, kMaxRowCount)},
-      {"volumes", list_largest_volumes(observation.volumes)},
+      {"volumes", observation.has_volumes ? list_largest_volumes(observation.volumes) : Json()},
       {"servers", servers},
       {"events", events}};
 }

@@ -80,6 +80,7 @@ Task<Result<std::shared_ptr<const Observation>>> Poller::observe_cluster() {
   const auto capacity = co_await cluster.call_leader<proto::GetCapacity>(kManagerRaftGroup, {}, kPollInterval);
   if (capacity.is_ok()) observation.capacity = *capacity;
   const auto volumes = co_await list_volumes(cluster, kPollInterval);
+  observation.has_volumes = volumes.is_ok();
   if (volumes.is_ok()) observation.volumes = *volumes;
   co_await add_user_usages(cluster, observation.volumes, kPollInterval);
   co_return std::make_shared<const Observation>(std::move(observation));

@@ -22,6 +22,7 @@ struct Observation {
   proto::GetBusiestClients::Response busiest_clients;
   proto::ListEvents::Response events;
   proto::ListVolumes::Response volumes;  // Empty while the root's shard does not answer.
+  bool has_volumes = false;              // That shard has answered.
 };
 
 // The interval between two observations.

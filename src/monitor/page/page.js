@@ -142,8 +142,9 @@ function createVolumeRow({ name, bytes, byte_limit, inodes, inode_limit }) {
 function showUsage({ busiest, volumes }) {
   getElement("client-count").textContent = `${formatCount(busiest.client_count)} connected`;
   updateTable("clients", ["Client", "Read", "Write", "Metadata"], busiest.clients.map(createClientRow));
-  getElement("no-volumes").hidden = volumes.length > 0;
-  updateTable("volumes", ["Volume", "Size", "Inodes"], volumes.map(createVolumeRow));
+  getElement("no-volumes").hidden = volumes?.length > 0;
+  getElement("no-volumes").textContent = volumes ? "None" : "Unknown, because a metadata shard does not answer";
+  updateTable("volumes", ["Volume", "Size", "Inodes"], (volumes ?? []).map(createVolumeRow));
 }
 
 function showHealth(health, explanation, faults) {
@@ -173,6 +174,7 @@ function showCluster(cluster) {
   if (cluster.is_full && cluster.health === "healthy") {
     getElement("health").className = "degraded";
     getElement("health").textContent = "healthy, but full";
+    document.title = "dcfs: healthy, but full";
   }
   showUsage(cluster);
   updateList("servers", cluster.servers.map(createServerItem));

@@ -287,6 +287,64 @@ def test_a_narrow_page_shows_a_full_cluster_and_every_fault(prepare_cluster, bro
         assert faults.get_property("scrollHeight") == faults.get_property("clientHeight")
 
 
+def read_reports(cluster, browser):
+    result = cluster.run_client_command("status", check=False)
+    return result.stdout + result.stderr, browser.find_element(By.TAG_NAME, "body").text
+
+
+def wait_for_reports(cluster, browser, text):
+    """Returns the status and the page, once both contain `text`."""
+    reports = []
+
+    def has_text():
+        reports[:] = read_reports(cluster, browser)
+        return all(text in report for report in reports)
+
+    wait_until(has_text)
+    return "".join(reports)
+
+
+def find_loss_that_keeps_all_quorums(cluster):
+    groups = list_raft_groups(cluster)
+    return next(ids for ids in combinations(range(12), 3) if all(len(set(ids) & group) < 3 for group in groups))
+
+
+def test_an_outage_of_a_full_cluster_is_no_reason_to_delete_files(prepare_cluster, browser):
+    cluster = prepare_cluster()
+    cluster.create(drive_size="64MiB")
+    with expect_errno(errno.ENOSPC), open(cluster.mount() / "file", "wb", buffering=0) as file:
+        while True:
+            file.write(bytes(MIB))
+    with run_monitor(cluster) as url:
+        browser.get(url)
+        wait_until(lambda: browser.title == "dcfs: healthy, but full")
+        cluster.kill_servers(*find_loss_that_keeps_all_quorums(cluster))
+        assert "delete" not in wait_for_reports(cluster, browser, "too few pieces to be read or rebuilt; restart")
+
+
+def test_detached_drives_that_stripes_need_are_not_to_be_replaced(cluster, browser):
+    (cluster.mount() / "file").write_bytes(make_data(32 * MIB, seed=3))
+    with run_monitor(cluster) as url:
+        browser.get(url)
+        for server in cluster.get_servers()[:6]:
+            os.rename(server["drives"][0], server["drives"][0] + ".detached")
+        reports = wait_for_reports(cluster, browser, "reattach the failed drives. Only if they are destroyed, delete")
+        assert "replace it" not in reports
+
+
+def test_the_figures_of_a_lost_shard_are_unknown(prepare_cluster, browser):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=1", drive_size="64MiB")
+    cluster.run_client_command("volume create", "team")
+    manager_servers, shard_servers = list_raft_groups(cluster)
+    with run_monitor(cluster) as url:
+        browser.get(url)
+        cluster.kill_servers(*sorted(shard_servers, key=lambda server_id: server_id in manager_servers)[:3])
+        reports = wait_for_reports(cluster, browser, "an unknown size of files")
+        assert "Start any other stopped server too" in reports
+        wait_until(lambda: browser.find_element(By.ID, "no-volumes").text.startswith("Unknown"))
+
+
 def test_markup_in_a_drive_path_stays_text(prepare_cluster, browser, tmp_path):
     parent_directory = tmp_path / "<img src=x>"
     parent_directory.mkdir()

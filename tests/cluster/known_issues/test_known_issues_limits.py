@@ -1,0 +1,109 @@
+"""Known issues of memory and time at large counts, and of waits in an outage."""
+
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import KIB, MIB, import_package, make_data
+from known_issue import expect_known_failure, mark_known_issue
+from system_calls import BLOCK_SIZE, run_in_child
+
+
+def read_memory_size(process_id, field):
+    lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
+    return next(int(line.split()[1]) * KIB for line in lines if line.startswith(field))
+
+
+def limit_client_memory(cluster):
+    cluster.config.write_text(cluster.config.read_text() + 'memory_limit = "64MiB"\n')
+
+
+@mark_known_issue("each writing thread copies up to 4 MiB before the memory limit applies", is_race=True)
+def test_writing_threads_stay_within_the_memory_limit(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "20MiB")
+    limit_client_memory(cluster)
+
+    def measure_growth():
+        data = make_data(4 * MIB, seed=1)
+        with import_package().Client(cluster.config) as client, ThreadPoolExecutor(100) as pool:
+            Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
+            initial_size = read_memory_size("self", "VmRSS")
+            list(pool.map(lambda index: client.write_file(f"/{index}", data), range(100)))
+        return read_memory_size("self", "VmHWM") - initial_size
+
+    growth = run_in_child(measure_growth)
+    with expect_known_failure():
+        assert growth < 160 * MIB
+
+
+@mark_known_issue("each inode in the kernel's cache takes 1.5 KiB beyond the memory limit", is_race=True)
+def test_cached_inodes_stay_within_the_memory_limit(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    limit_client_memory(cluster)
+    mount = cluster.mount()
+
+    def create_files(directory):
+        directory.mkdir()
+        for index in range(2000):
+            os.mknod(directory / str(index))
+
+    with ThreadPoolExecutor(40) as pool:
+        list(pool.map(create_files, (mount / str(index) for index in range(40))))
+    with expect_known_failure():
+        assert read_memory_size(cluster.mount_processes[mount].pid, "VmRSS") < (64 + 20 + 32) * MIB
+
+
+@mark_known_issue("a write-back waits for space credit throughout an outage, and an exit waits for it", is_race=True)
+def test_a_killed_process_with_a_dirty_page_exits_in_an_outage(cluster):
+    cluster.mount_options = ["io_timeout=unlimited"]
+    path = cluster.mount() / "file"
+    path.write_bytes(bytes(BLOCK_SIZE))
+    script = (
+        "import mmap, os, sys; m = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0); m[0] = 1; print(flush=True); input()"
+    )
+    with subprocess.Popen(
+        [sys.executable, "-c", script, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as process:
+        process.stdout.readline()
+        time.sleep(4)  # The mount returns its unused space credit after 2 s.
+        server_ids = range(len(cluster.get_servers()))
+        for server_id in server_ids:
+            cluster.signal_server(server_id, signal.SIGSTOP)
+        time.sleep(0.5)
+        process.kill()
+        time.sleep(8)
+        has_exited = process.poll() is not None
+        for server_id in server_ids:
+            cluster.signal_server(server_id, signal.SIGCONT)
+    with expect_known_failure():
+        assert has_exited
+
+
+@mark_known_issue("a drive file that is truncated during writes is taken for foreign data", is_race=True)
+def test_a_drive_file_that_is_truncated_during_writes_returns(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=6, drive_size="128MiB")
+    is_stopped = threading.Event()
+
+    def write_files(client):
+        while not is_stopped.is_set():
+            client.write_file("/file", make_data(256 * KIB, seed=1))
+
+    with import_package().Client(cluster.config) as client, ThreadPoolExecutor() as pool:
+        writer = pool.submit(write_files, client)
+        time.sleep(2)
+        os.truncate(cluster.get_servers()[0]["drives"][0], 0)
+        time.sleep(3)
+        is_stopped.set()
+        writer.result()
+    time.sleep(12)
+    states = [drive["state"] for drive in cluster.get_status()["servers"][0]["drives"]]
+    with expect_known_failure():
+        assert "up" in states
