@@ -99,13 +99,17 @@ def browser(tmp_path):
         yield driver
 
 
-def list_raft_groups(cluster):
-    """Returns the server ids of each Raft group."""
+def map_raft_groups(cluster):
+    """Returns the server ids of each Raft group, by the group's id as text."""
     groups = collections.defaultdict(set)
     for server in cluster.get_servers():
         for store in Path(server["directory"]).glob("raft/*-*"):
             groups[store.name.split("-")[0]].add(server["id"])
-    return groups.values()
+    return groups
+
+
+def list_raft_groups(cluster):
+    return map_raft_groups(cluster).values()
 
 
 def read_directly(path, request_count):
@@ -336,7 +340,8 @@ def test_the_figures_of_a_lost_shard_are_unknown(prepare_cluster, browser):
     cluster = prepare_cluster()
     cluster.create("--set", "metadata.shards=1", drive_size="64MiB")
     cluster.run_client_command("volume create", "team")
-    manager_servers, shard_servers = list_raft_groups(cluster)
+    groups = map_raft_groups(cluster)
+    manager_servers, shard_servers = groups["0"], groups["1"]
     with run_monitor(cluster) as url:
         browser.get(url)
         cluster.kill_servers(*sorted(shard_servers, key=lambda server_id: server_id in manager_servers)[:3])
