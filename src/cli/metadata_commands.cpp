@@ -95,7 +95,7 @@ void add_metadata_commands(CLI::App& app) {
       ->excludes(add_target_flag("--move", recovery::RecoveryTarget::kMove,
                                  "Create a copy that replaces the backup's cluster"));
   restore.add_flag("--trust-backup", arguments->recovery.trusts_backup,
-                   "Proceed although drives have pieces of another `dcfs init` or copy");
+                   "Proceed although drives have pieces of another `dcfs init` or copy, or a group was rolled back");
   for (CLI::App* command : {&backup, &restore}) {
     command->add_option("file", arguments->backup_path, "The backup file")
         ->required()

@@ -25,8 +25,8 @@ Task<> MetadataDiskMonitor::run() {
       set_fault("");
     }
     for (const RaftHost::HostedReplica& replica : raft_.collect_stopped_replicas()) {
-      if (co_await is_replaced(replica)) {
-        co_await raft_.delete_stopped_replica(replica);
+      if (const auto leader = co_await confirm_replacement(replica)) {
+        co_await raft_.delete_stopped_replica(replica, leader->term_gaps());
       } else if (is_writable) {
         co_await raft_.reopen_replica(replica);
       }
@@ -46,18 +46,21 @@ void MetadataDiskMonitor::set_fault(const std::string& fault) {
 }
 
 // The manager deletes only replicas that run, and a stopped one may be what fills the disk.
-Task<bool> MetadataDiskMonitor::is_replaced(RaftHost::HostedReplica replica) {
+Task<std::optional<proto::GetRaftStatus::Response>> MetadataDiskMonitor::confirm_replacement(
+    RaftHost::HostedReplica replica) {
   const auto lists_replica = [&](const auto& group) {
     return std::ranges::count(group.members(), replica.replica_id, &proto::RaftMember::replica_id) > 0;
   };
   const proto::RaftGroupRecord* record = cluster_.get_map().get_raft_groups().find(replica.raft_group_id);
-  if (record == nullptr || lists_replica(*record)) co_return false;
+  if (record == nullptr || lists_replica(*record)) co_return std::nullopt;
   proto::GetRaftStatus::Request request;
   request.set_raft_group_id(replica.raft_group_id);
+  request.set_includes_term_gaps(true);
   const auto status =
       co_await cluster_.call_leader<proto::GetRaftStatus>(replica.raft_group_id, request, timeouts::kFailoverTime);
-  co_return status.is_ok() && status->term() >= replica.term && status->is_membership_committed() &&
-      !lists_replica(*status);
+  const bool is_replaced =
+      status.is_ok() && status->term() >= replica.term && status->is_membership_committed() && !lists_replica(*status);
+  co_return is_replaced ? std::optional(*status) : std::nullopt;
 }
 
 }  // namespace dcfs

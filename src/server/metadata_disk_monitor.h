@@ -20,7 +20,8 @@ class MetadataDiskMonitor {
 
  private:
   void set_fault(const std::string& fault);
-  Task<bool> is_replaced(RaftHost::HostedReplica replica);
+  // Returns the leader's status if the group has removed `replica`.
+  Task<std::optional<proto::GetRaftStatus::Response>> confirm_replacement(RaftHost::HostedReplica replica);
 
   ClusterClient& cluster_;
   KeyValueEngine& engine_;

@@ -26,15 +26,16 @@ RecoveryService::RecoveryService(ClusterClient& cluster, RaftHost& raft, Generat
       service_(cluster.get_endpoint()) {}
 
 template <typename... Methods>
-void RecoveryService::add_methods() {
-  (service_.add_method<Methods>(Role::kAdministrator,
+void RecoveryService::add_methods(Role minimum_role) {
+  (service_.add_method<Methods>(minimum_role,
                                 [this](Methods::Request request, CallContext&) { return handle(std::move(request)); }),
    ...);
 }
 
 void RecoveryService::start() {
   add_methods<proto::SurveyServer, proto::SurveyPeers, proto::ConfirmMoves, proto::LockRecovery, proto::FenceDeletions,
-              proto::ActivateImport, proto::AnnounceGenerations>();
+              proto::ActivateImport, proto::AnnounceGenerations>(Role::kAdministrator);
+  add_methods<proto::CancelRecovery>(Role::kServer);
 }
 
 RecoveryService::Answer<proto::SurveyServer> RecoveryService::handle(proto::SurveyServer::Request /*request*/) {
@@ -89,11 +90,15 @@ Status RecoveryService::check_lock(uint64_t recovery_id) const {
                     server_.id());
 }
 
+Status RecoveryService::check_lock_has_expired() const {
+  if (get_time() >= lock_expiry_ && activation_count_ == 0) return {};
+  return make_error(ErrorCode::kAlreadyExists, "another recovery is running on server {}", server_.id());
+}
+
 RecoveryService::Answer<proto::LockRecovery> RecoveryService::handle(proto::LockRecovery::Request request) {
   if (request.is_renewal()) DCFS_CO_RETURN_IF_ERROR(check_lock(request.recovery_id()));
   if (request.recovery_id() != recovery_id_) {
-    if (get_time() < lock_expiry_ || activation_count_ > 0)
-      co_return make_error(ErrorCode::kAlreadyExists, "another recovery is running on server {}", server_.id());
+    DCFS_CO_RETURN_IF_ERROR(check_lock_has_expired());
     recovery_id_ = request.recovery_id();
     previous_first_term_ = std::max(previous_first_term_, std::exchange(first_term_, 0));
   }
@@ -101,6 +106,28 @@ RecoveryService::Answer<proto::LockRecovery> RecoveryService::handle(proto::Lock
   lock_expiry_ = get_time() + timeouts::kRecoveryLockLifetime;
   proto::LockRecovery::Response response;
   response.set_previous_first_term(previous_first_term_);
+  if (request.suspensions().empty()) co_return response;
+  suspender_.suspend_replicas(request);
+  for (proto::SurveyServer::Replica& replica : raft_.survey_replicas()) *response.add_replicas() = std::move(replica);
+  co_return response;
+}
+
+// A recovery only renews its locks once it has suspended a replica, so one that has lost this lock cannot activate.
+RecoveryService::Answer<proto::CancelRecovery> RecoveryService::handle(proto::CancelRecovery::Request request) {
+  if (request.server_id() != server_.id()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "server_id is {}, but this is server {}", request.server_id(),
+                         server_.id());
+  }
+  if (request.recovery_id() == recovery_id_ && !cancelled_recovery_ids_.contains(recovery_id_)) {
+    DCFS_CO_RETURN_IF_ERROR(check_lock_has_expired());
+    cancelled_recovery_ids_.insert(recovery_id_);
+  }
+  proto::CancelRecovery::Response response;
+  response.set_first_term(cluster_.get_map().get_latest_first_term(request.raft_group_id()));
+  for (const RaftHost::HostedReplica& replica : raft_.list_replicas()) {
+    if (replica.raft_group_id == request.raft_group_id())
+      response.set_first_term(std::max(response.first_term(), get_first_term(replica.term)));
+  }
   co_return response;
 }
 
@@ -119,6 +146,12 @@ RecoveryService::Answer<proto::ActivateImport> RecoveryService::handle(proto::Ac
   const proto::RaftGeneration generation = request.generation();
   DCFS_CO_RETURN_IF_ERROR(check_generation(generation));
   DCFS_CO_RETURN_IF_ERROR(check_lock(request.recovery_id()));
+  if (cancelled_recovery_ids_.contains(request.recovery_id())) {
+    co_return make_error(
+        ErrorCode::kStaleVersion,
+        "the command's lock on server {} has expired, so the earlier replicas may have resumed: run it again",
+        server_.id());
+  }
   // It may have learned of this generation from a member that was activated first.
   const uint64_t known_first_term = cluster_.get_map().get_latest_first_term(generation.raft_group_id());
   if (generation.first_term() < known_first_term) {

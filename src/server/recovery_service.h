@@ -2,6 +2,7 @@
 
 #include "server/generation_service.h"
 #include "server/metadata_disk_monitor.h"
+#include "server/replica_suspender.h"
 
 namespace dcfs {
 
@@ -23,12 +24,14 @@ class RecoveryService {
   Answer<proto::SurveyPeers> handle(proto::SurveyPeers::Request request);
   Answer<proto::ConfirmMoves> handle(proto::ConfirmMoves::Request request);
   Answer<proto::LockRecovery> handle(proto::LockRecovery::Request request);
+  Answer<proto::CancelRecovery> handle(proto::CancelRecovery::Request request);
   Answer<proto::FenceDeletions> handle(proto::FenceDeletions::Request request);
   Answer<proto::ActivateImport> handle(proto::ActivateImport::Request request);
   Answer<proto::AnnounceGenerations> handle(proto::AnnounceGenerations::Request request);
   template <typename... Methods>
-  void add_methods();
+  void add_methods(Role minimum_role);
   Status check_lock(uint64_t recovery_id) const;
+  Status check_lock_has_expired() const;
 
   ClusterClient& cluster_;
   RaftHost& raft_;
@@ -40,6 +43,8 @@ class RecoveryService {
   uint64_t previous_first_term_ = 0;
   TimePoint lock_expiry_ = TimePoint::min();
   size_t activation_count_ = 0;  // In progress. The lock does not expire meanwhile.
+  std::set<uint64_t> cancelled_recovery_ids_;
+  ReplicaSuspender suspender_{cluster_.get_endpoint(), raft_};
   proto::ConfirmMoves::Request confirmed_moves_;
   RpcService service_;
   TaskScope scope_;

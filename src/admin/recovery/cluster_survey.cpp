@@ -1,5 +1,7 @@
 #include "admin/recovery/cluster_survey.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <span>
 
@@ -32,10 +34,6 @@ Task<Result<proto::SurveyDrives::Response>> survey_server_drives(RpcEndpoint& en
 }
 
 }  // namespace
-
-bool is_before(const proto::LogPosition& left, const proto::LogPosition& right) {
-  return std::pair(left.term(), left.index()) < std::pair(right.term(), right.index());
-}
 
 Status check_stopped_replicas(const ClusterSurvey::Server& server, const std::set<RaftGroupId>& raft_groups) {
   for (const RaftGroupId raft_group : server.stopped_raft_groups()) {
@@ -111,7 +109,23 @@ void ClusterSurvey::add_server(Server server) {
     return;
   }
   add_addresses(server);
+  // The epochs of a generation of the manager start at its first term.
+  if (const auto min_term = min_terms_.find(kManagerRaftGroup);
+      min_term != min_terms_.end() && server.map_epoch() < min_term->second) {
+    server.clear_map_epoch();
+    server.clear_is_map_current();
+  }
   servers_.push_back(std::move(server));
+}
+
+bool ClusterSurvey::supersede_replicas(RaftGroupId raft_group, uint64_t min_term) {
+  if (min_term <= get_min_term(raft_group)) return false;
+  const size_t previous_count = list_replicas(raft_group).size();
+  min_terms_[raft_group] = min_term;
+  const bool has_superseded_map =
+      raft_group == kManagerRaftGroup && map_->get_epoch() != 0 && map_->get_epoch() < min_term;
+  if (has_superseded_map) map_.emplace();
+  return has_superseded_map || list_replicas(raft_group).size() < previous_count;
 }
 
 Task<Status> ClusterSurvey::refresh() {
@@ -141,21 +155,21 @@ Task<Status> ClusterSurvey::refresh() {
     }
     if (servers_.empty()) co_return failure.add_context(fmt::format("none of {} servers answered", addresses_.size()));
     DCFS_CO_RETURN_IF_ERROR(co_await update_map());
-    add_addresses(map_);
+    add_addresses(*map_);
   }
   co_return Status();
 }
 
 Task<Status> ClusterSurvey::update_map() {
   const Server& source = *std::ranges::max_element(servers_, {}, &Server::map_epoch);
-  for (uint64_t latest_epoch = source.map_epoch(); map_.get_epoch() < latest_epoch;) {
+  for (uint64_t latest_epoch = source.map_epoch(); map_->get_epoch() < latest_epoch;) {
     proto::WatchMap::Request request;
-    request.set_since_epoch(map_.get_epoch());
+    request.set_since_epoch(map_->get_epoch());
     DCFS_CO_ASSIGN_OR_RETURN(
         const auto response,
         co_await endpoint_.call<proto::WatchMap>(source.server().address(), request, {timeouts::kRecoveryStepTimeout}));
     DCFS_CO_RETURN_IF_ERROR(GroupMirror::validate(response.delta().packed_groups()));
-    map_.apply(response.delta());
+    map_->apply(response.delta());
     latest_epoch = response.delta().latest_epoch();
   }
   co_return Status();
@@ -177,7 +191,7 @@ Task<Result<std::set<RaftGroupId>>> ClusterSurvey::find_lost_groups(uint32_t min
     for (RaftGroupId group = 0; group < std::max(min_group_count, get_group_count()); ++group) {
       const Observation current{has_leader(group), get_time()};
       Observation& observation = observations.try_emplace(group, current).first->second;
-      if (observation.has_leader != current.has_leader) observation = current;
+      if (observation.has_leader != current.has_leader || is_election_waiting(group)) observation = current;
       const Duration duration = start_time - observation.first_time;
       const bool is_in_contact = group == kManagerRaftGroup && std::ranges::any_of(servers_, &Server::is_map_current);
       if (!current.has_leader && duration >= timeouts::kMinLeaderAbsence && !is_in_contact) {
@@ -191,6 +205,12 @@ Task<Result<std::set<RaftGroupId>>> ClusterSurvey::find_lost_groups(uint32_t min
     if (!undecided_group) {
       co_return make_error(ErrorCode::kUnavailable, "the server at {} is still starting, and may have replicas of {}",
                            *starting_address_, describe_raft_group(*lost_groups.begin()));
+    }
+    if (is_election_waiting(*undecided_group)) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "{} has not lost its quorum: its election waits for servers [{}], and ends by itself",
+                           describe_raft_group(*undecided_group),
+                           fmt::join(list_missing_voters(*undecided_group), ", "));
     }
     co_return make_error(ErrorCode::kUnavailable,
                          "{} has not lost its quorum, but its leader keeps changing or cannot be reached from here",
@@ -246,7 +266,7 @@ Task<Status> ClusterSurvey::check_hidden_replicas(std::set<RaftGroupId> raft_gro
 }
 
 uint32_t ClusterSurvey::get_group_count() const {
-  uint32_t count = 1 + map_.get_shard_count();
+  uint32_t count = 1 + map_->get_shard_count();
   for (const Server& server : servers_) {
     for (const auto& replica : server.replicas()) count = std::max(count, replica.raft_group_id() + 1);
     for (const auto& generation : server.generations()) count = std::max(count, generation.raft_group_id() + 1);
@@ -265,8 +285,18 @@ proto::RaftGeneration ClusterSurvey::get_generation(RaftGroupId raft_group) cons
   return latest;
 }
 
+uint64_t ClusterSurvey::get_min_term(RaftGroupId raft_group) const {
+  const auto min_term = min_terms_.find(raft_group);
+  return std::max(get_generation(raft_group).first_term(), min_term == min_terms_.end() ? 0 : min_term->second);
+}
+
+bool ClusterSurvey::is_election_waiting(RaftGroupId raft_group) const {
+  return std::ranges::any_of(list_replicas(raft_group),
+                             [](const Replica& replica) { return replica.state->status().is_election_waiting(); });
+}
+
 std::vector<ClusterSurvey::Replica> ClusterSurvey::list_replicas(RaftGroupId raft_group) const {
-  const uint64_t first_term = get_generation(raft_group).first_term();
+  const uint64_t first_term = get_min_term(raft_group);
   std::vector<Replica> replicas;
   for (const Server& server : servers_) {
     for (const auto& replica : server.replicas()) {

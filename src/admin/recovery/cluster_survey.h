@@ -5,6 +5,7 @@
 
 #include "cluster/cluster_map.h"
 #include "proto/recovery.pb.h"
+#include "raft/core/log_position.h"
 #include "runtime/rpc/rpc.h"
 
 namespace dcfs::recovery {
@@ -30,8 +31,11 @@ class ClusterSurvey {
   // Asks every server again, which invalidates all pointers. Returns an error if none answers.
   Task<Status> refresh();
   // Refreshes until each Raft group below `min_group_count`, or known to a server, either has a leader or has had none
-  // for longer than an election and a lease last. Returns the latter.
+  // for longer than an election and a lease last. Returns the latter. An election that waits for a voter is awaited.
   Task<Result<std::set<RaftGroupId>>> find_lost_groups(uint32_t min_group_count);
+  // From now on treats the group's replicas below `min_term` as superseded, although no server may know that. Returns
+  // true if the last refresh() has found one. The survey must then be refreshed.
+  bool supersede_replicas(RaftGroupId raft_group, uint64_t min_term);
   Task<Result<DriveSurveys>> survey_drives() const;
   // Returns an error if a running server may have a replica of one of `raft_groups` that the survey does not list. Some
   // servers ask the silent ones for this.
@@ -46,10 +50,12 @@ class ClusterSurvey {
   // Is an error if two processes have answered with one server id. get_servers() has the first.
   const Status& get_id_conflict() const { return id_conflict_; }
   // The newest map that a server has. Its epoch is 0 if none has one.
-  const ClusterMap& get_map() const { return map_; }
+  const ClusterMap& get_map() const { return *map_; }
   // The Raft groups are those from 0 to this count - 1.
   uint32_t get_group_count() const;
   proto::RaftGeneration get_generation(RaftGroupId raft_group) const;
+  // A replica whose log ends in a lower term is superseded.
+  uint64_t get_min_term(RaftGroupId raft_group) const;
   // Returns the replicas that have a log and are not superseded, the most advanced first.
   std::vector<Replica> list_replicas(RaftGroupId raft_group) const;
   // Returns null if no reachable replica leads.
@@ -61,6 +67,7 @@ class ClusterSurvey {
   bool has_leader(RaftGroupId raft_group) const;
 
  private:
+  bool is_election_waiting(RaftGroupId raft_group) const;
   bool add_address(const Address& address);
   void add_addresses(const Server& server);
   void add_server(Server server);
@@ -74,10 +81,10 @@ class ClusterSurvey {
   std::optional<Address> starting_address_;  // Of a server that is still opening its replicas.
   Status version_mismatch_;                  // With a server that runs another release.
   Status id_conflict_;
-  ClusterMap map_;
+  std::optional<ClusterMap> map_{std::in_place};
+  std::map<RaftGroupId, uint64_t> min_terms_;  // From supersede_replicas().
 };
 
-bool is_before(const proto::LogPosition& left, const proto::LogPosition& right);
 // Returns an error if a disk error has stopped the server's replica of one of `raft_groups`, which may be intact.
 Status check_stopped_replicas(const ClusterSurvey::Server& server, const std::set<RaftGroupId>& raft_groups);
 // Asks the data endpoint of each server what its drives hold.

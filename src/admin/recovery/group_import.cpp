@@ -34,10 +34,12 @@ Task<Status> GroupImport::add_page(proto::StatePage page) {
   return call_members<proto::ImportState>(std::move(request));
 }
 
-Task<Status> GroupImport::activate(proto::RaftGeneration generation, uint64_t last_index, uint64_t recovery_id) const {
+Task<Status> GroupImport::activate(proto::RaftGeneration generation, uint64_t last_index,
+                                   proto::LogPosition max_replaced_position, uint64_t recovery_id) const {
   proto::ActivateImport::Request request;
   request.set_recovery_id(recovery_id);
   request.set_page_count(page_count_);
+  *request.mutable_max_replaced_position() = std::move(max_replaced_position);
   // Prepared transactions and orphans are named by log indexes, so those are not reused either.
   request.set_log_index(std::max(generation.first_term(), last_index + 1));
   *request.mutable_generation() = std::move(generation);

@@ -12,8 +12,10 @@ class GroupImport {
       : endpoint_(endpoint), raft_group_(raft_group), members_(std::move(members)) {}
 
   Task<Status> add_page(proto::StatePage page);
-  // `last_index` is that of the last log entry that the state includes.
-  Task<Status> activate(proto::RaftGeneration generation, uint64_t last_index, uint64_t recovery_id) const;
+  // `last_index` is that of the last log entry that the state includes. A member refuses if its earlier replica has
+  // passed `max_replaced_position`.
+  Task<Status> activate(proto::RaftGeneration generation, uint64_t last_index, proto::LogPosition max_replaced_position,
+                        uint64_t recovery_id) const;
 
  private:
   template <typename Method>

@@ -34,6 +34,7 @@ struct LostGroup {
   std::vector<proto::RaftMember> members;
   std::optional<GroupImport> import;
   proto::RaftGeneration generation;
+  uint64_t min_term = 0;  // At the time of the plan, replicas below it were superseded.
 };
 
 proto::RaftGroupRecord make_record(RaftGroupId id, const auto& members, const Address& leader_address) {
@@ -183,8 +184,14 @@ class Recovery {
       lost_groups_.clear();
       postponed_shards_.clear();
       missing_source_ = {};
+      const Status lineage_status = co_await check_lineages(backup_lineage, lost_ids.contains(kManagerRaftGroup));
+      // The terms of different lineages are not comparable.
+      if (lineage_status.is_ok() && is_surveyed_lineage(backup_lineage.id)) {
+        DCFS_CO_ASSIGN_OR_RETURN(const bool has_outdated_group, supersede_groups_behind_backup());
+        if (has_outdated_group) continue;
+      }
       if (lost_ids.empty()) co_return Status();
-      DCFS_CO_RETURN_IF_ERROR(co_await check_lineages(backup_lineage, lost_ids.contains(kManagerRaftGroup)));
+      DCFS_CO_RETURN_IF_ERROR(lineage_status);
       for (const auto& server : survey_.get_servers())
         DCFS_CO_RETURN_IF_ERROR(check_stopped_replicas(server, lost_ids));
       for (const RaftGroupId id : lost_ids) {
@@ -195,6 +202,7 @@ class Recovery {
       DCFS_CO_ASSIGN_OR_RETURN(drives_, co_await survey_.survey_drives());
       const uint32_t implied_count = std::max(count_raft_groups(drives_, get_map()), 1 + count_possible_shards());
       has_changes = (!is_rehearsal() && survey_.add_addresses(get_map())) || implied_count > group_count_;
+      has_changes |= supersede_groups_behind_map();
       group_count_ = std::max(group_count_, implied_count);
     }
     DCFS_CO_ASSIGN_OR_RETURN(lineage_, choose_lineage({survey_, drives_, get_map(), surveyed_lineage_}, options_));
@@ -206,11 +214,47 @@ class Recovery {
     } else {
       DCFS_CO_RETURN_IF_ERROR(survey_.get_id_conflict());
     }
-    for (auto& [id, group] : lost_groups_) group.members = choose_members(survey_, get_map(), id);
+    for (auto& [id, group] : lost_groups_) {
+      group.members = choose_members(survey_, get_map(), id);
+      group.min_term = survey_.get_min_term(id);
+    }
     DCFS_CO_RETURN_IF_ERROR(co_await survey_.check_hidden_replicas(list_lost_ids()));
     witness_set_ = find_latest_witness_set(survey_, get_map(), lineage_.id);
     if (!witness_set_ || options_.is_forced || is_rehearsal()) co_return Status();
     co_return check_fence_coverage(*witness_set_, survey_.list_server_ids());
+  }
+
+  bool is_surveyed_lineage(std::optional<uint64_t> id) const {
+    return id && (!surveyed_lineage_ || surveyed_lineage_->id == *id);
+  }
+
+  // The servers that knew of a generation may have lost their directories. Returns true if the survey has changed.
+  Result<bool> supersede_groups_behind_backup() {
+    bool has_changes = false;
+    for (const proto::BackupRecord::Group& group : backup_->get_header().groups()) {
+      const RaftGroupId id = group.raft_group_id();
+      uint64_t min_term = get_first_term(group.position().term());
+      if (lacks_backup_position(survey_, id, group.position())) {
+        if (!options_.trusts_backup) {
+          return make_error(ErrorCode::kStaleVersion,
+                            "{} has a quorum, but was rolled back and lacks changes that the backup has. Pass "
+                            "--trust-backup to replace it, which loses its changes since the rollback",
+                            describe_raft_group(id));
+        }
+        min_term += kTermsPerGeneration;
+      }
+      has_changes |= survey_.supersede_replicas(id, min_term);
+    }
+    return has_changes;
+  }
+
+  // Likewise for the generations in the manager's state.
+  bool supersede_groups_behind_map() {
+    if (!is_surveyed_lineage(find_lineage_id(get_map()))) return false;
+    bool has_changes = false;
+    for (RaftGroupId id = get_raft_group_of_shard(0); id < group_count_; ++id)
+      has_changes |= survey_.supersede_replicas(id, get_map().get_published_first_term(id));
+    return has_changes;
   }
 
   Task<Status> check_lineages(BackupLineage backup_lineage, bool has_lost_manager) {
@@ -357,20 +401,20 @@ class Recovery {
     const std::vector<Status> import_statuses = co_await when_all(std::move(imports));
 
     // These come first, because another recovery, or the repair of a group that has returned, can cancel an import.
-    DCFS_CO_RETURN_IF_ERROR(co_await lock_.confirm());
+    DCFS_CO_RETURN_IF_ERROR(co_await suspend_lost_groups());
     std::set<RaftGroupId> pending_ids = list_lost_ids();
     DCFS_CO_RETURN_IF_ERROR(co_await check_groups_are_lost(pending_ids));
     for (const Status& status : import_statuses) DCFS_CO_RETURN_IF_ERROR(status);
     TimePoint check_time = get_time();
     // The manager is last, because its map lists the new replicas of the shards.
     for (const auto& [id, group] : lost_groups_ | std::views::reverse) {
-      // Activations can be slow, and this process may have been suspended.
+      // Activations can be slow, this process may have been paused, and the silent servers are not suspended.
       if (get_time() > check_time + timeouts::kMinLeaderAbsence) {
         DCFS_CO_RETURN_IF_ERROR(co_await check_groups_are_lost(pending_ids));
         check_time = get_time();
       }
-      DCFS_CO_RETURN_IF_ERROR(
-          co_await group.import->activate(group.generation, group.source.position.index(), lock_.get_recovery_id()));
+      DCFS_CO_RETURN_IF_ERROR(co_await group.import->activate(group.generation, group.source.position.index(),
+                                                              get_max_replaced_position(id), lock_.get_recovery_id()));
       pending_ids.erase(id);
     }
     co_return co_await announce_generations();
@@ -402,9 +446,30 @@ class Recovery {
     co_return Status();
   }
 
+  // From here on, no replica on a locked server can pass the position of its group's source.
+  Task<Status> suspend_lost_groups() {
+    RecoveryLock::Suspensions suspensions;
+    for (const auto& [id, group] : lost_groups_) {
+      suspensions.emplace_back().set_raft_group_id(id);
+      suspensions.back().mutable_new_members()->Assign(group.members.begin(), group.members.end());
+    }
+    DCFS_CO_ASSIGN_OR_RETURN(const auto replicas, co_await lock_.suspend_replicas(std::move(suspensions)));
+    for (const proto::SurveyServer::Replica& replica : replicas) {
+      if (lost_groups_.contains(replica.raft_group_id()))
+        DCFS_CO_RETURN_IF_ERROR(check_replica_is_replaceable(replica));
+    }
+    co_return Status();
+  }
+
   Task<Status> check_groups_are_lost(std::set<RaftGroupId> ids) {
     DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
-    for (const RaftGroupId id : ids) DCFS_CO_RETURN_IF_ERROR(check_source_is_current(id, lost_groups_.at(id).source));
+    for (const RaftGroupId id : ids) {
+      for (const ClusterSurvey::Replica& replica : survey_.list_replicas(id)) {
+        const bool is_running = replica.state->has_is_suspended() && !replica.state->is_suspended();
+        if (is_running || survey_.has_leader(id)) co_return make_return_error(id);
+        DCFS_CO_RETURN_IF_ERROR(check_replica_is_replaceable(*replica.state));
+      }
+    }
     co_return co_await survey_.check_hidden_replicas(std::move(ids));
   }
 
@@ -429,10 +494,19 @@ class Recovery {
     co_return Status();
   }
 
-  Status check_source_is_current(RaftGroupId id, const StateSource& source) const {
-    const std::vector<ClusterSurvey::Replica> replicas = survey_.list_replicas(id);
-    const bool is_outdated = !replicas.empty() && is_before(source.position, replicas.front().state->last_entry());
-    if (!is_outdated && !survey_.has_leader(id)) return {};
+  // A replica of a superseded generation may have any position.
+  proto::LogPosition get_max_replaced_position(RaftGroupId id) const {
+    proto::LogPosition generation_start;
+    generation_start.set_term(lost_groups_.at(id).min_term);
+    return std::max(generation_start, lost_groups_.at(id).source.position, is_before);
+  }
+
+  Status check_replica_is_replaceable(const proto::SurveyServer::Replica& replica) const {
+    const RaftGroupId id = replica.raft_group_id();
+    return is_before(get_max_replaced_position(id), replica.last_entry()) ? make_return_error(id) : Status();
+  }
+
+  static Status make_return_error(RaftGroupId id) {
     return make_error(ErrorCode::kStaleVersion, "replicas of {} have returned meanwhile, so it was not replaced",
                       describe_raft_group(id));
   }

@@ -23,7 +23,7 @@ Task<Status> RecoveryLock::acquire(const ClusterSurvey& survey) {
   const bool is_running = !addresses_.empty();
   for (auto server = addresses.begin(); server != addresses.end();) {
     const Address& address = (server++)->second;
-    Status status = co_await call_server(address, false);
+    Status status = (co_await call_server(address, false)).get_status();
     if (status.get_code() == ErrorCode::kAlreadyExists) {
       if (!is_running) {
         renewals_.cancel();
@@ -45,29 +45,38 @@ uint64_t RecoveryLock::reserve_first_term(uint64_t first_term) {
   return first_term_;
 }
 
-Task<Status> RecoveryLock::confirm() {
-  std::vector<Task<Status>> calls;
+Task<Status> RecoveryLock::confirm() { co_return (co_await suspend_replicas({})).get_status(); }
+
+Task<Result<std::vector<proto::SurveyServer::Replica>>> RecoveryLock::suspend_replicas(Suspensions suspensions) {
+  std::vector<Task<Result<proto::LockRecovery::Response>>> calls;
   calls.reserve(addresses_.size());
-  for (const Address& address : addresses_) calls.push_back(call_server(address, true));
-  for (const Status& status : co_await when_all(std::move(calls))) DCFS_CO_RETURN_IF_ERROR(status);
-  co_return Status();
+  for (const Address& address : addresses_) calls.push_back(call_server(address, true, suspensions));
+  std::vector<proto::SurveyServer::Replica> replicas;
+  for (const auto& response : co_await when_all(std::move(calls))) {
+    DCFS_CO_RETURN_IF_ERROR(response);
+    replicas.insert(replicas.end(), response->replicas().begin(), response->replicas().end());
+  }
+  co_return replicas;
 }
 
-Task<Status> RecoveryLock::call_server(Address address, bool is_renewal) {
+Task<Result<proto::LockRecovery::Response>> RecoveryLock::call_server(Address address, bool is_renewal,
+                                                                      Suspensions suspensions) {
   proto::LockRecovery::Request request;
   request.set_recovery_id(recovery_id_);
   request.set_first_term(first_term_);
   request.set_is_renewal(is_renewal);
-  const auto response = co_await endpoint_.call<proto::LockRecovery>(address, request, {timeouts::kLongCallTimeout});
-  if (response.is_ok()) previous_first_term_ = std::max(previous_first_term_, response->previous_first_term());
-  co_return response.get_status().add_context(fmt::format("cannot lock the server at {}", address));
+  request.mutable_suspensions()->Assign(suspensions.begin(), suspensions.end());
+  auto response = co_await endpoint_.call<proto::LockRecovery>(address, request, {timeouts::kLongCallTimeout});
+  DCFS_CO_RETURN_IF_ERROR(response.get_status().add_context(fmt::format("cannot lock the server at {}", address)));
+  previous_first_term_ = std::max(previous_first_term_, response->previous_first_term());
+  co_return response;
 }
 
 // The delay is random, so that two waiting commands do not keep exchanging their locks.
 Task<Status> RecoveryLock::wait_for_lock(Address address, TimePoint deadline) {
   while (true) {
     co_await sleep_for(Duration(get_random()() % (2 * timeouts::kRetryDelay).count()));
-    const Status status = co_await call_server(address, false);
+    const Status status = (co_await call_server(address, false)).get_status();
     if (status.get_code() != ErrorCode::kAlreadyExists) co_return status;
     if (get_time() >= deadline) co_return Status(ErrorCode::kUnavailable, status.get_message());
   }

@@ -13,6 +13,8 @@ namespace dcfs::recovery {
 // bootstrapped.
 class RecoveryLock {
  public:
+  using Suspensions = std::vector<proto::LockRecovery::Suspension>;
+
   explicit RecoveryLock(RpcEndpoint& endpoint) : endpoint_(endpoint) {}
 
   uint64_t get_recovery_id() const { return recovery_id_; }
@@ -22,9 +24,12 @@ class RecoveryLock {
   uint64_t reserve_first_term(uint64_t first_term);
   // Returns an error unless this recovery still holds every lock of the last acquire().
   Task<Status> confirm();
+  // Like confirm(), but each server also suspends its replicas of these groups. Returns all replicas of the servers.
+  Task<Result<std::vector<proto::SurveyServer::Replica>>> suspend_replicas(Suspensions suspensions);
 
  private:
-  Task<Status> call_server(Address address, bool is_renewal);
+  Task<Result<proto::LockRecovery::Response>> call_server(Address address, bool is_renewal,
+                                                          Suspensions suspensions = {});
   Task<Status> wait_for_lock(Address address, TimePoint deadline);
   Task<> renew_lock(Address address);
 

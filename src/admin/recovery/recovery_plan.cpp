@@ -17,16 +17,22 @@ std::string describe_position(const proto::LogPosition& position) {
   return fmt::format("term {}, index {}", position.term(), position.index());
 }
 
+std::string describe_possible_loss(const ClusterSurvey& survey, RaftGroupId raft_group) {
+  const auto has_old_disk = [](const ClusterSurvey::Replica& replica) { return replica.state->has_lost_state(); };
+  if (survey.has_reachable_quorum(raft_group) && std::ranges::any_of(survey.list_replicas(raft_group), has_old_disk))
+    return "the last changes, because too many replicas have old disks";
+  const std::vector<ServerId> missing_voters = survey.list_missing_voters(raft_group);
+  if (missing_voters.empty()) return "changes that no replica has stored";
+  return fmt::format("changes that only servers {} stored", fmt::join(missing_voters, ", "));
+}
+
 StateSource make_survivor_source(const ClusterSurvey& survey, RaftGroupId raft_group) {
   const std::vector<ClusterSurvey::Replica> survivors = survey.list_replicas(raft_group);
   const ClusterSurvey::Replica& best = survivors.front();
-  const std::vector<ServerId> missing_voters = survey.list_missing_voters(raft_group);
-  const std::string loss = survey.has_reachable_quorum(raft_group)
-                               ? "the last changes, because too many replicas have old disks"
-                               : fmt::format("changes that only servers {} stored", fmt::join(missing_voters, ", "));
   return {StateSource::Kind::kSurvivor, best.server->address(), best.state->last_entry(),
           fmt::format("from the replica on server {} ({}), the most advanced of {}. May be lost: {}", best.server->id(),
-                      describe_position(best.state->last_entry()), survivors.size(), loss)};
+                      describe_position(best.state->last_entry()), survivors.size(),
+                      describe_possible_loss(survey, raft_group))};
 }
 
 }  // namespace
@@ -56,6 +62,15 @@ Result<StateSource> choose_source(const ClusterSurvey& survey, const BackupReade
       ErrorCode::kNotFound, "no replica of {} is reachable: start one of its servers, or run `dcfs metadata restore`{}",
       describe_raft_group(raft_group),
       raft_group == kManagerRaftGroup ? "" : ". If there is no backup, --discard-lost-shards gives up its files");
+}
+
+// Only a rollback of a quorum makes a group lose a committed entry, and the next election then leaves a term gap.
+bool lacks_backup_position(const ClusterSurvey& survey, RaftGroupId raft_group, const proto::LogPosition& position) {
+  const proto::GetRaftStatus::Response* leader = survey.find_leader(raft_group);
+  if (leader == nullptr || get_first_term(leader->term()) != get_first_term(position.term())) return false;
+  const proto::LogPosition& last_entry = survey.list_replicas(raft_group).front().state->last_entry();
+  return last_entry.term() < position.term() || last_entry.index() < position.index() ||
+         is_entry_superseded_by_term_gap(leader->term_gaps(), position.index(), position.term());
 }
 
 std::vector<proto::RaftMember> choose_members(const ClusterSurvey& survey, const ClusterMap& map,

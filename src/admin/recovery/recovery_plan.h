@@ -18,6 +18,8 @@ struct StateSource {
 // Returns the most advanced of the group's survivors and of `backup`, which may be null. Returns an error if that
 // leaves nothing and a backup could help.
 Result<StateSource> choose_source(const ClusterSurvey& survey, const BackupReader* backup, RaftGroupId raft_group);
+// True if the group has a leader in the generation of a backup's `position`, whose log lacks that entry.
+bool lacks_backup_position(const ClusterSurvey& survey, RaftGroupId raft_group, const proto::LogPosition& position);
 // Returns new replicas on reachable servers in distinct failure domains. The manager's go to the first servers of the
 // survey, because clients and servers look for it among their seeds.
 std::vector<proto::RaftMember> choose_members(const ClusterSurvey& survey, const ClusterMap& map,

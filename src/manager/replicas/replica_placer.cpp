@@ -113,6 +113,7 @@ Task<> ReplicaPlacer::supervise_group(RaftGroupId raft_group) {
   TimePoint next_transfer_time = get_time() + kLeaderTransferInterval;
   proto::GetRaftStatus::Request request;
   request.set_raft_group_id(raft_group);
+  request.set_includes_term_gaps(true);
   while (true) {
     const auto* record = map_.get_raft_groups().find(raft_group);
     if (record != nullptr && record->leader_address().empty()) co_await found_group(*record);

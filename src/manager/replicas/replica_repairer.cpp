@@ -227,6 +227,7 @@ Task<Status> ReplicaRepairer::add_learner(RaftGroupId raft_group, const RaftStat
   request.set_replica_id(learner.replica_id());
   request.set_server_id(learner.server_id());
   request.set_previous_membership_index(status.membership_index());
+  *request.mutable_term_gaps() = status.term_gaps();
   const auto create_replica = [&](Address relay) {
     return call_on_route<proto::CreateReplica>(cluster_.get_endpoint(), {learner.address(), std::move(relay)}, request,
                                                kReplicaCallTimeout);
@@ -259,6 +260,7 @@ Task<> ReplicaRepairer::delete_removed_replicas(RaftGroupId raft_group, const Ra
       proto::DeleteReplica::Request request;
       request.set_raft_group_id(raft_group);
       request.set_replica_id(replica.replica_id());
+      *request.mutable_term_gaps() = status.term_gaps();
       calls.push_back(
           cluster_.get_endpoint().call<proto::DeleteReplica>(server->address(), request, {kReplicaCallTimeout}));
     }

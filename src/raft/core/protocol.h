@@ -20,12 +20,6 @@ using Append = proto::AppendRaftEntries;
 // term with the new log, and their holder can never win against it.
 inline constexpr uint64_t kRecoveryTermGap = 1000;
 
-// Whether the log that `base` describes has passed over an entry with `index` and `term`.
-inline bool is_entry_superseded_by_term_gap(const proto::RaftLogBase& base, uint64_t index, uint64_t term) {
-  return std::ranges::any_of(base.term_gaps(),
-                             [&](const auto& gap) { return gap.index() <= index && gap.term() > term; });
-}
-
 // A ticket identifies a request. The driver hands it back with the response.
 struct VoteTicket {
   ReplicaId voter_id = 0;

@@ -64,7 +64,7 @@ TimePoint RaftCore::get_deadline() const {
 // A cold election uses the observations of its supporters too, so they send pre-vote requests without campaigning.
 bool RaftCore::is_monitoring_voters() const {
   if (election_) return !is_probing();
-  if (leader_id_ != 0 || has_lost_state()) return false;
+  if (leader_id_ != 0 || has_lost_state() || is_suspended_) return false;
   return can_campaign() ? monitor_.has_recovering_voter()
                         : is_voter(monitor_.get_candidate_membership(), identity_.replica_id);
 }
@@ -115,6 +115,12 @@ void RaftCore::become_follower(TimePoint now) {
   transfer_deadline_ = TimePoint::min();
 }
 
+void RaftCore::set_suspended(bool is_suspended, TimePoint now) {
+  if (std::exchange(is_suspended_, is_suspended) == is_suspended) return;
+  become_follower(now);
+  monitor_.reset(is_recovering_);
+}
+
 // For a leader that knows of no successor. Its pre-vote tells the followers that it no longer leads.
 void RaftCore::resign_leadership(TimePoint now) {
   become_follower(now);
@@ -151,7 +157,7 @@ bool RaftCore::contradicts_committed_log(uint64_t index, uint64_t term) const {
   const uint64_t known_index = std::clamp(index, storage_.get_base_index(), get_commit_index());
   const uint64_t known_term = storage_.get_entry_term(known_index);
   return (index <= known_index && term > known_term) || (index >= known_index && term < known_term) ||
-         is_entry_superseded_by_term_gap(storage_.get_base(), index, term);
+         is_entry_superseded_by_term_gap(storage_.get_base().term_gaps(), index, term);
 }
 
 // More replicas were lost or rolled back than a group tolerates, and this one may be the only copy of those entries.
@@ -162,7 +168,8 @@ void RaftCore::record_divergence() {
 }
 
 Status RaftCore::check_snapshot(const proto::RaftLogBase& base) {
-  if (is_entry_superseded_by_term_gap(base, get_commit_index(), storage_.get_entry_term(get_commit_index())))
+  if (is_entry_superseded_by_term_gap(base.term_gaps(), get_commit_index(),
+                                      storage_.get_entry_term(get_commit_index())))
     record_divergence();
   return storage_.get_status();
 }
@@ -182,6 +189,12 @@ bool RaftCore::has_live_leader(TimePoint now) const {
 Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimePoint now) {
   detector_.remember_counters(request.remembered_counters());
   Vote::Response response;
+  if (is_suspended_) {
+    // With `has_better_log`, no cold election omits this voter.
+    response.set_has_better_log(true);
+    *response.mutable_header() = make_response_header();
+    return response;
+  }
   const Vote::Decision decision = decide_vote(request, now);
   const bool must_abstain = has_lost_state() || (decision == Vote::GRANTED && awaits_commit_mark());
   response.set_decision(must_abstain ? Vote::ABSTAINED : decision);
@@ -262,6 +275,7 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
 
 void RaftCore::handle_vote_response(const VoteTicket& ticket, Vote::Response response, TimePoint now) {
   if (response.lacks_committed_entry()) return record_divergence();
+  if (is_suspended_) return;
   detector_.remember_counters(response.remembered_counters());
   if (response.decision() == Vote::GRANTED && response.header().is_recovering() &&
       detector_.is_behind(ticket.voter_id, response.header().counter())) {
@@ -285,7 +299,7 @@ void RaftCore::handle_vote_response(const VoteTicket& ticket, Vote::Response res
 void RaftCore::start_election(Election::Kind kind, TimePoint now, uint64_t min_term) {
   become_follower(now);
   reset_election_timer(now);
-  if (!can_campaign() || awaits_commit_mark()) return;
+  if (!can_campaign() || awaits_commit_mark() || is_suspended_) return;
   if (kind != Election::Kind::kPreVote) {
     advance_term(std::max(storage_.get_term() + 1, min_term), now);
     voted_boot_id_ = boot_id_;

@@ -4,6 +4,7 @@
 
 #include "raft/core/election.h"
 #include "raft/core/leader.h"
+#include "raft/core/log_position.h"
 #include "raft/core/vote_latency.h"
 
 namespace dcfs::raft {
@@ -53,6 +54,10 @@ class RaftCore {
   // The mark on the server's data drives. While it is unknown, a recovering replica's vote does not count.
   void set_stored_commit_mark(std::optional<CommitMark> mark) { stored_commit_mark_ = mark; }
   bool is_behind_commit_mark() const;
+  bool has_lost_state() const;
+  // A suspended replica does not campaign, and rejects every candidate. The driver must pass it no entries.
+  void set_suspended(bool is_suspended, TimePoint now);
+  bool is_suspended() const { return is_suspended_; }
   // Returns the mark to store, unless a compaction or a snapshot is ahead of the last sync.
   std::optional<CommitMark> find_durable_commit_mark() const;
   // Leaves `leader_address` empty.
@@ -75,7 +80,6 @@ class RaftCore {
   void resign_leadership(TimePoint now);
   proto::RaftResponseHeader make_response_header() const;
 
-  bool has_lost_state() const;
   bool awaits_commit_mark() const { return is_recovering_ && !stored_commit_mark_; }
   bool contradicts_committed_log(uint64_t index, uint64_t term) const;
   void record_divergence();
@@ -113,6 +117,7 @@ class RaftCore {
   std::optional<CommitMark> stored_commit_mark_ = CommitMark();
   uint64_t commit_index_;
   bool has_diverged_ = false;
+  bool is_suspended_ = false;
   bool has_unconfirmed_address_ = false;
 
   // The candidate process that has this term's vote. Our own id also stands for a vote that is unknown or pointless.

@@ -122,8 +122,8 @@ class RaftHost::Implementation {
       const auto& [raft_group_id, replica] = *position;
       if (!is_disk_error(replica->get_store_status())) continue;
       const ReplicaId replica_id = replica->get_replica_id();
-      stopped_replicas_[make_store_name({raft_group_id, replica_id})] = {raft_group_id, replica_id,
-                                                                         replica->get_term()};
+      stopped_replicas_[make_store_name({raft_group_id, replica_id})] = {
+          raft_group_id, replica_id, replica->get_term(), false, "", replica->get_commit_position()};
       replicas_.extract(position).mapped().reset();
     }
     std::vector<HostedReplica> replicas;
@@ -146,9 +146,10 @@ class RaftHost::Implementation {
     if (!is_disk_error(status)) stopped_replicas_.erase(name);
   }
 
-  Task<> delete_stopped_replica(ReplicaIdentity identity) {
+  Task<> delete_stopped_replica(ReplicaIdentity identity, TermGaps leader_term_gaps = {}) {
     const auto permit = co_await store_mutex_.acquire();
-    const Status status = co_await delete_replicas(identity.raft_group_id, identity.replica_id);
+    const Status status =
+        co_await delete_replicas(identity.raft_group_id, identity.replica_id, std::move(leader_term_gaps));
     DCFS_LOG_INFO("retiring Raft store {}: {}", make_store_name(identity), status.to_string());
   }
 
@@ -170,8 +171,21 @@ class RaftHost::Implementation {
       survey.set_raft_group_id(raft_group_id);
       *survey.mutable_status() = replica->get_status();
       *survey.mutable_last_entry() = replica->get_last_position();
+      if (replica->is_leader()) *survey.mutable_status()->mutable_term_gaps() = replica->list_term_gaps();
+      survey.set_is_suspended(replica->is_suspended());
+      survey.set_has_lost_state(replica->has_lost_state());
     }
     return surveys;
+  }
+
+  void suspend_replica(RaftGroupId raft_group_id, ReplicaId replica_id) {
+    suspended_replica_ids_.insert(replica_id);
+    apply_suspension(raft_group_id);
+  }
+
+  void resume_replica(RaftGroupId raft_group_id, ReplicaId replica_id) {
+    suspended_replica_ids_.extract(replica_id);
+    apply_suspension(raft_group_id);
   }
 
   void retire_generations(RaftGroupId raft_group_id, uint64_t first_term) {
@@ -189,6 +203,12 @@ class RaftHost::Implementation {
     if (!import) {
       co_return make_error(ErrorCode::kNotFound, "server {} has no import of Raft group {}", server_id_,
                            identity.raft_group_id);
+    }
+    if (const auto replaced = find_replica(identity.raft_group_id);
+        replaced.is_ok() && request.has_max_replaced_position() &&
+        is_before(request.max_replaced_position(), (*replaced)->get_last_position())) {
+      co_return make_error(ErrorCode::kStaleVersion, "its replica has passed max_replaced_position (term {}, index {})",
+                           request.max_replaced_position().term(), request.max_replaced_position().index());
     }
     DCFS_CO_RETURN_IF_ERROR(co_await import.mapped().finish(request, server_id_));
     DCFS_CO_RETURN_IF_ERROR(co_await open_replica(identity, std::nullopt));
@@ -243,12 +263,31 @@ class RaftHost::Implementation {
     replicas_.erase(identity.raft_group_id);
     auto replica = std::make_unique<ReplicaDriver>(identity, std::move(storage), endpoint_, factory_, options_);
     replica->set_divergence_handler([this, identity] {
-      diverged_store_names_.insert(make_store_name(identity));
-      may_have_diverged_stores_ = true;
+      record_divergence(identity);
       deletions_.spawn(delete_stopped_replica(identity));
     });
     replicas_.emplace(identity.raft_group_id, std::move(replica));
+    if (suspended_replica_ids_.contains(identity.replica_id)) apply_suspension(identity.raft_group_id);
     co_return Status();
+  }
+
+  void apply_suspension(RaftGroupId raft_group_id) {
+    if (const auto replica = find_replica(raft_group_id); replica.is_ok())
+      (*replica)->set_suspended(suspended_replica_ids_.contains((*replica)->get_replica_id()));
+  }
+
+  void record_divergence(ReplicaIdentity identity) {
+    diverged_store_names_.insert(make_store_name(identity));
+    may_have_diverged_stores_ = true;
+  }
+
+  // Call it before a removed replica is deleted. It may hold the only copy of entries that its group has lost.
+  void detect_divergence(ReplicaIdentity identity, const proto::LogPosition& commit_position,
+                         const TermGaps& leader_term_gaps) {
+    if (!is_entry_superseded_by_term_gap(leader_term_gaps, commit_position.index(), commit_position.term())) return;
+    DCFS_LOG_ERROR("Raft store {} has committed entries up to index {} that the leader lacks",
+                   make_store_name(identity), commit_position.index());
+    record_divergence(identity);
   }
 
   // A store that has diverged or is superseded is only renamed.
@@ -267,19 +306,24 @@ class RaftHost::Implementation {
   }
 
   // Deletes the replica `replica_id`, or else any replica of the group, whether it is running or damaged.
-  Task<Status> delete_replicas(RaftGroupId raft_group_id, std::optional<ReplicaId> replica_id) {
+  Task<Status> delete_replicas(RaftGroupId raft_group_id, std::optional<ReplicaId> replica_id,
+                               TermGaps leader_term_gaps = {}) {
     const auto is_selected = [&](RaftGroupId other_group_id, ReplicaId other_id) {
       return other_group_id == raft_group_id && replica_id.value_or(other_id) == other_id;
     };
     std::erase_if(imports_, [&](const auto& entry) { return is_selected(entry.first, entry.second.get_replica_id()); });
     const auto replica = replicas_.find(raft_group_id);
     if (replica != replicas_.end() && is_selected(raft_group_id, replica->second->get_replica_id())) {
+      detect_divergence({raft_group_id, replica->second->get_replica_id()}, replica->second->get_commit_position(),
+                        leader_term_gaps);
       // Extracted first, so that the state machine's destructor sees a consistent map.
       replicas_.extract(replica).mapped().reset();
     }
     DCFS_CO_ASSIGN_OR_RETURN(const auto identities, list_stored_replicas());
     for (const ReplicaIdentity& identity : identities) {
       if (!is_selected(identity.raft_group_id, identity.replica_id)) continue;
+      if (const auto stopped = stopped_replicas_.find(make_store_name(identity)); stopped != stopped_replicas_.end())
+        detect_divergence(identity, stopped->second.commit_position, leader_term_gaps);
       DCFS_CO_RETURN_IF_ERROR(co_await delete_store(identity));
     }
     co_return Status();
@@ -338,20 +382,22 @@ class RaftHost::Implementation {
                              existing_id, identity.raft_group_id, identity.replica_id);
       }
     }
-    DCFS_CO_RETURN_IF_ERROR(co_await delete_replicas(identity.raft_group_id, std::nullopt));
+    DCFS_CO_RETURN_IF_ERROR(co_await delete_replicas(identity.raft_group_id, std::nullopt, request.term_gaps()));
     DCFS_CO_RETURN_IF_ERROR(co_await open_replica(identity, std::move(membership), request.first_term()));
     co_return proto::CreateReplica::Response();
   }
 
   Response<proto::DeleteReplica> delete_replica(proto::DeleteReplica::Request request) {
     const auto permit = co_await store_mutex_.acquire();
-    DCFS_CO_RETURN_IF_ERROR(co_await delete_replicas(request.raft_group_id(), request.replica_id()));
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await delete_replicas(request.raft_group_id(), request.replica_id(), request.term_gaps()));
     co_return proto::DeleteReplica::Response();
   }
 
   Response<proto::GetRaftStatus> get_raft_status(proto::GetRaftStatus::Request request) {
     DCFS_CO_ASSIGN_OR_RETURN(const ReplicaDriver* replica, find_replica(request.raft_group_id()));
     proto::GetRaftStatus::Response status = replica->get_status();
+    if (request.includes_term_gaps()) *status.mutable_term_gaps() = replica->list_term_gaps();
     if (options_.get_rehearsal_lineage_id) status.set_rehearsal_lineage_id(options_.get_rehearsal_lineage_id());
     co_return status;
   }
@@ -456,6 +502,7 @@ class RaftHost::Implementation {
   std::map<RaftGroupId, ReopenSchedule> reopen_schedules_;
   std::set<std::string> diverged_store_names_;  // Without the prefix. They diverged in this process.
   std::set<std::string> superseded_store_names_;
+  std::multiset<ReplicaId> suspended_replica_ids_;
   std::set<RaftGroupId> diverged_groups_;
   bool may_have_diverged_stores_ = true;
   TaskScope deletions_;
@@ -483,8 +530,16 @@ Task<> RaftHost::reopen_replica(HostedReplica replica) {
   return implementation_->reopen_replica({replica.raft_group_id, replica.replica_id});
 }
 
-Task<> RaftHost::delete_stopped_replica(HostedReplica replica) {
-  return implementation_->delete_stopped_replica({replica.raft_group_id, replica.replica_id});
+Task<> RaftHost::delete_stopped_replica(HostedReplica replica, const TermGaps& leader_term_gaps) {
+  return implementation_->delete_stopped_replica({replica.raft_group_id, replica.replica_id}, leader_term_gaps);
+}
+
+void RaftHost::suspend_replica(RaftGroupId raft_group_id, ReplicaId replica_id) {
+  implementation_->suspend_replica(raft_group_id, replica_id);
+}
+
+void RaftHost::resume_replica(RaftGroupId raft_group_id, ReplicaId replica_id) {
+  implementation_->resume_replica(raft_group_id, replica_id);
 }
 
 bool RaftHost::has_other_address(const proto::ReplicaLocation& location) const {

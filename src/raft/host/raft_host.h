@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "proto/recovery.pb.h"
+#include "raft/core/log_position.h"
 #include "raft/core/raft_options.h"
 #include "raft/host/replica.h"
 #include "runtime/rpc/rpc.h"
@@ -19,7 +20,8 @@ class RaftHost {
     ReplicaId replica_id = 0;
     uint64_t term = 0;
     bool is_leader = false;
-    std::string damage;  // Not empty if it runs, but could not be opened again.
+    std::string damage;                  // Not empty if it runs, but could not be opened again.
+    proto::LogPosition commit_position;  // Set only for a replica that has stopped in this process.
   };
 
   RaftHost(ServerId server_id, RpcEndpoint& endpoint, KeyValueEngine& engine, StateMachineFactory factory,
@@ -36,7 +38,8 @@ class RaftHost {
   std::vector<HostedReplica> collect_stopped_replicas();
   // Does nothing if the last attempt was too recent: the interval doubles with each one.
   Task<> reopen_replica(HostedReplica replica);
-  Task<> delete_stopped_replica(HostedReplica replica);
+  // Keeps the store as diverged if one of `leader_term_gaps` has passed over its commit position.
+  Task<> delete_stopped_replica(HostedReplica replica, const TermGaps& leader_term_gaps);
 
   // Whether this server's replica of the group has another address for the member on that server.
   bool has_other_address(const proto::ReplicaLocation& location) const;
@@ -44,6 +47,9 @@ class RaftHost {
   void record_address(RaftGroupId raft_group_id, ReplicaId replica_id, const Address& address);
 
   std::vector<proto::SurveyServer::Replica> survey_replicas() const;
+  // The replica neither votes nor appends until each call has been matched by one of resume_replica().
+  void suspend_replica(RaftGroupId raft_group_id, ReplicaId replica_id);
+  void resume_replica(RaftGroupId raft_group_id, ReplicaId replica_id);
   // Stops the group's replica if its term is below `first_term`, and does not open such a replica any more.
   void retire_generations(RaftGroupId raft_group_id, uint64_t first_term);
   // Starts the replica that ImportState has filled, and deletes the group's other stores.

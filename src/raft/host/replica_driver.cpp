@@ -296,6 +296,7 @@ Result<ReplicaDriver::DeferredResponse<Vote>> ReplicaDriver::handle_request(cons
 }
 
 Result<ReplicaDriver::DeferredResponse<Append>> ReplicaDriver::handle_request(Append::Request request) {
+  DCFS_RETURN_IF_ERROR(check_not_suspended());
   record_address(request.header().source_replica_id(), request.header().source_address());
   const bool has_entries = !request.entries().empty();
   request_step();
@@ -313,6 +314,7 @@ Result<ReplicaDriver::DeferredResponse<Append>> ReplicaDriver::handle_request(Ap
 
 Result<ReplicaDriver::DeferredResponse<proto::InstallRaftSnapshot>> ReplicaDriver::handle_request(
     const proto::InstallRaftSnapshot::Request& chunk) {
+  DCFS_RETURN_IF_ERROR(check_not_suspended());
   const proto::RaftLogBase& base = chunk.base();
   if (base.membership_index() > base.index()) {
     return make_error(ErrorCode::kInvalidArgument, "snapshot has membership_index {} above its index {}",
@@ -354,6 +356,17 @@ Status ReplicaDriver::make_not_leader_error() const {
 Status ReplicaDriver::check_serving() const {
   DCFS_RETURN_IF_ERROR(check_store());
   return is_serving() ? Status() : make_not_leader_error();
+}
+
+Status ReplicaDriver::check_not_suspended() const {
+  if (!is_suspended()) return {};
+  return make_error(ErrorCode::kUnavailable, "a recovery has suspended replica {} of Raft group {}",
+                    identity_.replica_id, identity_.raft_group_id);
+}
+
+void ReplicaDriver::set_suspended(bool is_suspended) {
+  core_.set_suspended(is_suspended, get_time());
+  request_step();
 }
 
 Status ReplicaDriver::check_ready_for_transfer() const {
@@ -436,6 +449,10 @@ Result<Future<Status>> ReplicaDriver::transfer_leadership(ReplicaId replica_id) 
 
 proto::LogPosition ReplicaDriver::get_last_position() const {
   return make_log_position(storage_->get_last_term(), storage_->get_last_index());
+}
+
+proto::LogPosition ReplicaDriver::get_commit_position() const {
+  return make_log_position(storage_->get_entry_term(core_.get_commit_index()), core_.get_commit_index());
 }
 
 Result<proto::OpenStateExport::Response> ReplicaDriver::open_export(proto::OpenStateExport::Kind kind) {

@@ -60,6 +60,13 @@ class ReplicaDriver final : public Replica {
   Result<Future<Status>> transfer_leadership(ReplicaId replica_id);
 
   proto::LogPosition get_last_position() const;
+  // Returns the position of the last entry that this replica knows to be committed.
+  proto::LogPosition get_commit_position() const;
+  TermGaps list_term_gaps() const { return storage_->describe_prefix(storage_->get_last_index()).term_gaps(); }
+  bool has_lost_state() const { return core_.has_lost_state(); }
+  // A suspended replica neither votes nor appends.
+  void set_suspended(bool is_suspended);
+  bool is_suspended() const { return core_.is_suspended(); }
   StateExporter& get_exporter() { return exporter_; }
   Result<proto::OpenStateExport::Response> open_export(proto::OpenStateExport::Kind kind);
 
@@ -99,6 +106,7 @@ class ReplicaDriver final : public Replica {
 
   bool is_serving() const { return core_.is_leader() && serving_term_ == get_term(); }
   Status check_serving() const;
+  Status check_not_suspended() const;
   Status check_ready_for_transfer() const;
   Status make_not_leader_error() const;
   void start_serving();

@@ -1,0 +1,197 @@
+// A recovery replaces no state that is newer than its source, and keeps no group that is behind the backup.
+#include <gmock/gmock.h>
+
+#include "simulation/system/support/recovery_fixture.h"
+
+namespace dcfs {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+#define ASSERT_OK(expression) ASSERT_EQ((expression).to_string(), Status().to_string()) << fixture.output
+
+constexpr RaftGroupId kShardGroup = get_raft_group_of_shard(0);
+
+SimulatedClusterOptions make_options(uint32_t server_count, uint64_t seed = 1) {
+  SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(seed, server_count);
+  options.settings["metadata.shards"] = "1";
+  return options;
+}
+
+SimulatedClient& start_recovery(RecoveryFixture& fixture, std::optional<Status>& status) {
+  SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
+  client.process->run_function([&] {
+    client.scope->spawn([&]() -> Task<> {
+      const auto options = fixture.make_options(false, fixture.list_running_servers());
+      status = co_await recovery::recover_metadata(*client.cluster, options);
+    });
+  });
+  return client;
+}
+
+// Creates empty files until `status` is set, and enters the confirmed ones in `fixture.expected`.
+void create_files_until(RecoveryFixture& fixture, const std::optional<Status>& status) {
+  SimulatedClient& client = fixture.writer.get_client();
+  bool is_finished = false;
+  client.process->run_function([&] {
+    client.scope->spawn([&]() -> Task<> {
+      for (int index = 0; !status; ++index) {
+        const std::string name = fmt::format("file-{}", index);
+        if ((co_await client.file_system->create_inode(kRootInode, name, {.mode = S_IFREG | 0644})).is_ok())
+          fixture.expected["/" + name] = "";
+        co_await sleep_for(100ms);
+      }
+      is_finished = true;
+    });
+  });
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return is_finished; }, 10min));
+}
+
+void expect_confirmed_files(RecoveryFixture& fixture) {
+  const Tree tree = fixture.read_tree();
+  for (const auto& [path, contents] : fixture.expected) EXPECT_TRUE(tree.contains(path)) << path << fixture.output;
+}
+
+// The parameter is the delay of the command, in seconds.
+class WaitingElectionTest : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seconds, WaitingElectionTest, testing::Values(0, 3, 6, 9));
+
+TEST_P(WaitingElectionTest, AGroupThatWaitsForAPausedVoterIsNotReplaced) {
+  RecoveryFixture fixture(make_options(5));
+  fixture.write_file("/file", 100);
+  fixture.crash_servers({0, 1, 2, 3});
+  fixture.cluster.get_server(4).process->pause();
+  fixture.start_servers({0, 1, 2, 3});
+  fixture.run_for(GetParam() * 1s);
+  EXPECT_EQ(fixture.run_recovery(fixture.make_options(false, {0, 1, 2, 3, 4})).get_code(), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(fixture.output, "");
+}
+
+// The parameter is the time between the command's plan and the return of a voter, in units of 500 ms. Another lost
+// server is silent, so each survey takes 2 s.
+class ReturningVoterTest : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Delays, ReturningVoterTest, testing::Range(0, 8));
+
+TEST_P(ReturningVoterTest, NoConfirmedFileIsLost) {
+  RecoveryFixture fixture(make_options(10));
+  fixture.write_file("/file", 100);
+  const std::vector<ServerId> voters = fixture.list_voters(kShardGroup);
+  for (const ServerId id : {voters[0], voters[1], voters[2]}) fixture.cluster.get_server(id).process->pause();
+  std::optional<Status> status;
+  start_recovery(fixture, status);
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return !fixture.output.empty(); }, 2min));
+  fixture.run_for(GetParam() * 500ms);
+  fixture.cluster.get_server(voters[0]).process->resume();
+  ASSERT_NO_FATAL_FAILURE(create_files_until(fixture, status));
+  fixture.run_for(30s);
+  expect_confirmed_files(fixture);
+}
+
+TEST(SuspendedReplicaTest, ResumesAfterTheCommandIsPausedAndTheCommandThenReplacesNothing) {
+  RecoveryFixture fixture(make_options(10));
+  const std::vector<ServerId> voters = fixture.list_voters(kShardGroup);
+  for (const ServerId id : {voters[0], voters[1], voters[2]}) fixture.cluster.get_server(id).process->pause();
+  std::optional<Status> status;
+  SimulatedClient& client = start_recovery(fixture, status);
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return !fixture.output.empty(); }, 2min));
+  fixture.run_for(3s);
+  ASSERT_FALSE(status);
+  client.process->pause();
+  fixture.cluster.get_server(voters[0]).process->resume();
+  fixture.run_for(20s);
+  fixture.write_file("/file", 100);
+  client.process->resume();
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return status.has_value(); }, 2min));
+  EXPECT_EQ(status->get_code(), ErrorCode::kStaleVersion) << status->to_string();
+  expect_confirmed_files(fixture);
+}
+
+// The parameter is the Raft group that the first recovery replaces.
+class SupersededQuorumTest : public testing::TestWithParam<RaftGroupId> {};
+
+INSTANTIATE_TEST_SUITE_P(Groups, SupersededQuorumTest, testing::Values(kManagerRaftGroup, kShardGroup));
+
+TEST_P(SupersededQuorumTest, IsReplacedByANewerBackupAlthoughNoServerKnowsOfItsGeneration) {
+  RecoveryFixture fixture(make_options(12));
+  std::vector<ServerId> lost_servers = fixture.list_voters(GetParam());
+  lost_servers.resize(3);
+  fixture.crash_servers(lost_servers);
+  ASSERT_OK(fixture.recover_quorum());
+  fixture.run_for(1min);
+  fixture.run_fsck();
+  fixture.write_directories("/d", 3);
+  ASSERT_OK(fixture.back_up());
+  const uint64_t backup_epoch = fixture.get_status().map_epoch();
+
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  fixture.start_servers(lost_servers);
+  fixture.run_for(10s);
+  ASSERT_OK(fixture.restore());
+  EXPECT_GT(fixture.get_status().map_epoch(), backup_epoch);
+  fixture.expect_whole_cluster();
+}
+
+// Servers 0 and 1 are rolled back with their drives to before "/lost", which 3 and 4 have missed. Only 2 has it.
+void lose_committed_entries(RecoveryFixture& fixture) {
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.crash_servers({3, 4});
+  fixture.run_for(5s);
+  const std::array old_disks{cluster.get_server(0).engine, cluster.get_server(1).engine};
+  const std::array old_drives{*cluster.get_server(0).drives[0], *cluster.get_server(1).drives[0]};
+  fixture.make_directory("/lost");
+  ASSERT_OK(fixture.back_up());
+  fixture.run_for(2s);
+  cluster.crash_client(fixture.writer.get_client());
+  fixture.crash_servers({0, 1, 2});
+  for (const ServerId id : {0, 1}) {
+    cluster.get_server(id).engine.restore(old_disks.at(id));
+    cluster.get_server(id).drives[0]->restore(old_drives.at(id));
+  }
+  fixture.start_servers({0, 1, 3, 4});
+  fixture.run_for(10s);
+}
+
+TEST(RolledBackQuorumTest, IsReplacedByANewerBackupOnlyWithTheOption) {
+  RecoveryFixture fixture(make_options(5));
+  ASSERT_NO_FATAL_FAILURE(lose_committed_entries(fixture));
+  recovery::RecoveryOptions options = fixture.make_options(true, {0, 1, 2, 3, 4});
+  for (const bool is_dry_run : {true, false}) {
+    options.is_dry_run = is_dry_run;
+    ASSERT_THAT(fixture.run_recovery(options).get_message(), HasSubstr("--trust-backup"));
+  }
+  options.trusts_backup = true;
+  ASSERT_OK(fixture.run_recovery(options));
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+TEST(RolledBackQuorumTest, AHolderThatReturnsAfterItsReplacementIsKeptAndReported) {
+  RecoveryFixture fixture(make_options(5));
+  ASSERT_NO_FATAL_FAILURE(lose_committed_entries(fixture));
+  fixture.cluster.add_server();
+  fixture.run_for(2min);
+  ASSERT_THAT(fixture.list_voters(kShardGroup), testing::Not(testing::Contains(2)));
+  // The holder's replicas do not know the new member, so they call no leader.
+  SimulatedClient& client = fixture.cluster.get_administrator();
+  for (const RaftGroupId raft_group : {kManagerRaftGroup, kShardGroup}) {
+    proto::TransferLeadership::Request request;
+    request.set_raft_group_id(raft_group);
+    for (const auto& member : client.cluster->get_map().get_raft_groups().find(raft_group)->members()) {
+      if (member.server_id() == 5) request.set_replica_id(member.replica_id());
+    }
+    ASSERT_OK(fixture.cluster
+                  .run(client,
+                       [&] { return client.cluster->call_leader<proto::TransferLeadership>(raft_group, request, 10s); })
+                  .get_status());
+  }
+  fixture.start_servers({2});
+  fixture.run_for(1min);
+  EXPECT_THAT(*fixture.cluster.get_server(2).engine.list_stores(),
+              testing::Contains(testing::StartsWith("diverged-1-")));
+  EXPECT_NE(fixture.get_status().health(), proto::GetClusterStatus::HEALTHY);
+}
+
+}  // namespace
+}  // namespace dcfs
