@@ -83,7 +83,9 @@ class RollingRestart {
       DCFS_ASSIGN_OR_RETURN(const bool is_prepared, loop_.run_task([&] { return prepare_server(server.id()); }));
       if (!is_prepared) continue;
       prepared_ids.push_back(server.id());
-      if (needs_restart(server)) {
+      DCFS_ASSIGN_OR_RETURN(const auto current, loop_.run_task([&] { return fetch_server(server.id()); }));
+      // The recorded version is that of the last heartbeat, and says nothing about a server that has failed to start.
+      if (needs_restart(server) || current.state() != proto::UP) {
         restarted_servers.push_back(server);
       } else {
         report_progress(fmt::format("ending the maintenance of server {}, which needs no restart", server.id()));

@@ -9,15 +9,56 @@ namespace {
 
 using Witness = proto::WitnessSet::Witness;
 
-bool has_most_domains(const Witnesses& witnesses, const std::set<ServerId>& servers) {
-  std::map<uint64_t, int> margins;  // By failure domain: the witnesses in `servers` minus the others.
+// Returns, by failure domain, the witnesses in `servers` minus the others.
+std::map<uint64_t, int> compute_margins(const Witnesses& witnesses, const std::set<ServerId>& servers) {
+  std::map<uint64_t, int> margins;
   for (const Witness& witness : witnesses)
     margins[witness.failure_domain()] += servers.contains(witness.server_id()) ? 1 : -1;
+  return margins;
+}
+
+bool has_most_domains(const Witnesses& witnesses, const std::set<ServerId>& servers) {
+  const std::map<uint64_t, int> margins = compute_margins(witnesses, servers);
   return 2 * std::ranges::count_if(margins, [](const auto& entry) { return entry.second > 0; }) > std::ssize(margins);
 }
 
-// Removes servers of the largest rack until a majority of the witnesses survives the losses that the data survives: a
-// rack, and one more server for each parity piece above the rack limit.
+const Witnesses& get_latest_list(const proto::WitnessSet& set) {
+  return set.next_witnesses().empty() ? set.witnesses() : set.next_witnesses();
+}
+
+// True if the failure domains that `servers` lacks hold at most the parity pieces of any stripe.
+bool is_tolerated_loss(const ClusterMap& map, const Witnesses& witnesses, const std::set<ServerId>& servers) {
+  const ClusterSettings& settings = map.get_settings();
+  std::map<uint64_t, int> margins = compute_margins(witnesses, servers);
+  std::map<uint64_t, uint64_t> lost_counts_by_rack;
+  uint64_t piece_count = 0;
+  for (const Witness& witness : witnesses) {
+    if (std::exchange(margins[witness.failure_domain()], 1) > 0) continue;
+    const proto::ServerRecord* server = map.get_servers().find(witness.server_id());
+    if (server == nullptr || settings.max_pieces_per_rack == 0 ||
+        ++lost_counts_by_rack[get_rack(*server)] <= settings.max_pieces_per_rack)
+      ++piece_count;
+  }
+  return piece_count <= settings.parity_piece_count;
+}
+
+// Returns the most failure domains that a loss of whole racks can take while the data survives: each rack costs a
+// stripe up to the rack limit, and each parity piece that remains permits one more server.
+size_t count_tolerated_domains(const ClusterSettings& settings,
+                               const std::map<uint64_t, std::vector<ServerId>>& racks) {
+  std::multiset<size_t, std::greater<>> sizes;
+  for (const auto& [rack, servers] : racks) sizes.insert(servers.size());
+  size_t domain_count = 0;
+  size_t parity_count = settings.parity_piece_count;
+  for (const size_t size : sizes) {
+    if (parity_count < settings.max_pieces_per_rack || size <= settings.max_pieces_per_rack) break;
+    domain_count += size;
+    parity_count -= settings.max_pieces_per_rack;
+  }
+  return domain_count + parity_count;
+}
+
+// Removes servers of the largest rack until a majority of the witnesses survives the losses that the data survives.
 void limit_witnesses_per_rack(const ClusterMap& map, std::map<ServerId, uint64_t>& domains_by_server) {
   const ClusterSettings& settings = map.get_settings();
   if (settings.max_pieces_per_rack == 0) return;
@@ -29,7 +70,7 @@ void limit_witnesses_per_rack(const ClusterMap& map, std::map<ServerId, uint64_t
   for (size_t domain_count = domains.size(); domain_count > 0; --domain_count) {
     std::vector<ServerId>& largest_rack =
         std::ranges::max_element(racks, {}, [](const auto& entry) { return entry.second.size(); })->second;
-    const size_t lost_count = largest_rack.size() + settings.parity_piece_count - settings.max_pieces_per_rack;
+    const size_t lost_count = count_tolerated_domains(settings, racks);
     if (2 * lost_count < domain_count || largest_rack.size() <= settings.max_pieces_per_rack ||
         domain_count <= get_raft_replica_count(settings)) {
       return;
@@ -62,6 +103,22 @@ std::set<ServerId> list_other_witness_ids(const proto::WitnessSet& set, const st
 bool is_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers) {
   return has_most_domains(set.witnesses(), servers) &&
          (set.next_witnesses().empty() || has_most_domains(set.next_witnesses(), servers));
+}
+
+bool is_deletion_quorum(const ClusterMap& map, const proto::WitnessSet& set, const std::set<ServerId>& servers) {
+  return is_quorum(set, servers) && is_tolerated_loss(map, get_latest_list(set), servers);
+}
+
+// The change still needs a quorum of the current list, which every other recovery has to meet.
+bool exclude_lost_witnesses(const ClusterMap& map, proto::WitnessSet& set, const std::set<ServerId>& servers) {
+  if (is_tolerated_loss(map, get_latest_list(set), servers)) return false;
+  Witnesses remaining;
+  for (const Witness& witness : get_latest_list(set)) {
+    if (servers.contains(witness.server_id())) *remaining.Add() = witness;
+  }
+  if (remaining.empty()) return false;
+  *set.mutable_next_witnesses() = std::move(remaining);
+  return true;
 }
 
 bool intersects_every_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers) {

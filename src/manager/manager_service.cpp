@@ -59,7 +59,7 @@ ManagerService::ManagerService(ClusterClient& cluster) : cluster_(cluster), serv
   add_leader_method<proto::ReportSlots>(Role::kServer);
   add_leader_method<proto::ReportGroupTasks>(Role::kServer);
   add_leader_method<proto::RecordEvents>(Role::kServer);
-  add_leader_method<proto::ConfirmDeletions>(Role::kServer);
+  add_leader_method<proto::ConfirmDeletions>(Role::kAdministrator);
   add_leader_method<proto::ListBlockedGroups>(Role::kServer);
   add_leader_method<proto::WatchManagerMap>(Role::kClient);
   add_leader_method<proto::AcquireSpaceCredit>(Role::kTeam);

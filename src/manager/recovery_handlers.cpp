@@ -32,10 +32,13 @@ Leader::Answer<proto::RecordRecovery> Leader::handle(proto::RecordRecovery::Requ
                          record.id());
   }
   record.set_awaits_check(true);
+  if (const proto::RaftGroupRecord* current = state_.get_map().get_raft_groups().find(record.id()))
+    *record.mutable_diverged_server_ids() = current->diverged_server_ids();
   const auto is_recorded = [&] {
     const proto::RaftGroupRecord* current = state_.get_map().get_raft_groups().find(record.id());
     return current != nullptr && current->generation().first_term() >= record.generation().first_term();
   };
+  if (!is_recorded()) co_await witness_poller_.exclude_silent_witnesses();
   if (!is_recorded()) co_await request_stripe_checks();
   if (!is_recorded()) queue_edit([request](StateUpdate& update) { update.add_event(request.description()); });
   while (!is_recorded()) {

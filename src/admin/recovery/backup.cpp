@@ -84,6 +84,23 @@ Task<Status> call_shards(ClusterClient& cluster, ShardId shard_count,
   co_return Status();
 }
 
+// Returns why the cluster's metadata may be worse than that of the previous backup, or an empty string.
+Task<Result<std::string>> describe_unchecked_state(ClusterClient& cluster) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, timeouts::kLongCallTimeout));
+  if (!co_await cluster.wait_for_epoch(status.map_epoch(), get_time() + timeouts::kLongCallTimeout))
+    co_return make_error(ErrorCode::kUnavailable, "no server has map epoch {}", status.map_epoch());
+  if (is_garbage_collection_off(cluster.get_map()))
+    co_return std::string("garbage collection is off after a recovery or a loss of metadata");
+  if (!cluster.get_map().has_feature(features::kDeletionWitnesses)) co_return std::string();
+  const auto confirmation =
+      co_await cluster.call_leader<proto::ConfirmDeletions>(kManagerRaftGroup, {}, timeouts::kLongCallTimeout);
+  // A manager before release 0.5.0 confirms only to servers.
+  const bool is_confirmed = confirmation.get_code() == ErrorCode::kPermissionDenied
+                                ? status.deletion_suspension().empty()
+                                : confirmation.is_ok();
+  co_return std::string(is_confirmed ? "" : "too few servers confirm that no recovery has superseded the metadata");
+}
+
 }  // namespace
 
 // The rename would replace a link, and leave its target with a backup whose pins are released.
@@ -110,9 +127,20 @@ Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId c
   DCFS_CO_ASSIGN_OR_RETURN(const auto exports, co_await open_consistent_exports(cluster, protect_stripes));
   TaskScope renewals;
   renewals.spawn(keep_exports_open(exports));
-  Result<BackupSummary> summary = co_await write_backup(cluster, exports, cluster_id, path);
+  // It follows the snapshots, so it covers every recovery that they include.
+  DCFS_CO_ASSIGN_OR_RETURN(const std::string unchecked_reason, co_await describe_unchecked_state(cluster));
+  std::error_code error;
+  const bool keeps_previous_file = !unchecked_reason.empty() && (std::filesystem::exists(path, error) || error);
+  const std::filesystem::path output_path = keeps_previous_file ? path.string() + ".unchecked" : path.string();
+  Result<BackupSummary> summary = co_await write_backup(cluster, exports, cluster_id, output_path);
   co_await close_exports(exports);
   DCFS_CO_RETURN_IF_ERROR(summary);
+  if (keeps_previous_file) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "{} was not replaced, because {}: see `dcfs status`. The new backup is {}", path.string(),
+                         unchecked_reason, output_path.string());
+  }
+  if (!unchecked_reason.empty()) co_return summary;
   // The previous backup was the latest until now.
   const Status released =
       co_await call_shards<proto::ReleaseBackupPins>(cluster, summary->shard_count, [&](ShardId shard, auto& request) {

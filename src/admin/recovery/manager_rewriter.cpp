@@ -31,11 +31,11 @@ class ManagerRewriter {
   ManagerRewriter(const ManagerSources& sources, uint64_t first_term) : sources_(sources), first_epoch_(first_term) {}
 
   Result<RewrittenManager> rewrite_state() {
-    add_servers();
+    DCFS_ASSIGN_OR_RETURN(const FeatureLevel level, add_settings());
+    add_servers(level);
     add_drives();
     add_credentials();
     DCFS_RETURN_IF_ERROR(add_groups());
-    DCFS_ASSIGN_OR_RETURN(const FeatureLevel level, add_settings());
     const uint64_t epoch = get_delta().groups().rbegin()->epoch();
     get_delta().set_epoch(epoch);
     proto::ClusterState& cluster = *result_.change.mutable_cluster();
@@ -85,7 +85,7 @@ class ManagerRewriter {
   }
 
   // With no incarnation on record, each server's first heartbeat counts as a restart.
-  void add_servers() {
+  void add_servers(FeatureLevel level) {
     std::map<ServerId, proto::ServerRecord> servers = sources_.map.get_servers().get_records();
     for (auto& [id, record] : servers) {
       if (!sources_.is_copy || sources_.drives.contains(id)) continue;
@@ -97,16 +97,24 @@ class ManagerRewriter {
       record.set_address(reachable.address());
       record.set_data_address(reachable.data_address());
       // The source may be from when racks were the failure domains, but groups now have several members in one.
-      if (reachable.has_placement_rack()) record.clear_rack();
+      if (reachable.has_placement_rack()) {
+        record.clear_rack();
+        record.set_placement_rack(reachable.placement_rack());
+      }
       // The next heartbeat sets it again, if the feature level permits that.
-      if (!sources_.map.has_feature(features::kPlacementRacks)) record.clear_placement_rack();
+      if (!level.has_feature(features::kPlacementRacks)) record.clear_placement_rack();
     }
     for (auto& [id, record] : servers) {
       server_domains_[id] = get_failure_domain(record);
       if (record.mode() == proto::REMOVED) removed_servers_.insert(id);
       record.set_epoch(first_epoch_);
+      proto::ServerState& state = *result_.change.add_servers();
+      state.set_id(id);
+      // Otherwise a rolling restart would end the operator's maintenance.
+      const manager::ManagerState::Server* known = sources_.state.find_server(id);
+      state.set_is_in_manual_maintenance(record.mode() == proto::MAINTENANCE && known != nullptr &&
+                                         known->state.is_in_manual_maintenance());
       *get_delta().add_servers() = std::move(record);
-      result_.change.add_servers()->set_id(id);
     }
   }
 

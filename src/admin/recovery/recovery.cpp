@@ -14,6 +14,7 @@
 #include "admin/recovery/lineage_choice.h"
 #include "admin/recovery/manager_rewriter.h"
 #include "admin/recovery/move_confirmation.h"
+#include "admin/recovery/protection_plan.h"
 #include "admin/recovery/recovery_lock.h"
 #include "admin/recovery/recovery_plan.h"
 #include "admin/recovery/remote_export.h"
@@ -84,6 +85,7 @@ class Recovery {
     for (const auto& [id, group] : lost_groups_) {
       options_.report(fmt::format("Recovering {} {}.", describe_raft_group(id), group.source.description));
     }
+    if (is_manager_lost()) std::ranges::for_each(protection_.messages, options_.report);
     if (fixes_shard_count()) {
       options_.report(
           fmt::format("Setting {} to {}, because servers that the backup does not list may have more. Set it back once "
@@ -132,6 +134,12 @@ class Recovery {
         co_return Status(ErrorCode::kStaleVersion,
                          "the backup is intact, but a newer backup or release-backup has released its stripes, so a "
                          "restore would lose the files that were compacted since");
+      }
+      if (position->term() < survey_.get_min_term(id) && statistics.released_log_index() != position->index()) {
+        co_return make_error(ErrorCode::kStaleVersion,
+                             "the backup is intact, but {} was recovered from a state that does not protect its "
+                             "stripes, so a restore may lose files",
+                             describe_raft_group(id));
       }
     }
     options_.report(fmt::format("The backup of {:%F %T} UTC is usable: it is intact, and the latest of this cluster.",
@@ -214,8 +222,10 @@ class Recovery {
     } else {
       DCFS_CO_RETURN_IF_ERROR(survey_.get_id_conflict());
     }
+    protection_ = is_manager_lost() ? plan_protection(get_map(), survey_.get_servers(), drives_)
+                                    : ProtectionPlan{.settings = get_map().get_settings()};
     for (auto& [id, group] : lost_groups_) {
-      group.members = choose_members(survey_, get_map(), id);
+      group.members = choose_members(survey_, get_map(), protection_.settings, id);
       group.min_term = survey_.get_min_term(id);
     }
     DCFS_CO_RETURN_IF_ERROR(co_await survey_.check_hidden_replicas(list_lost_ids()));
@@ -436,7 +446,11 @@ class Recovery {
     DCFS_CO_ASSIGN_OR_RETURN(const FenceOutcome outcome,
                              co_await fence_servers(cluster_.get_endpoint(), survey_, std::move(request)));
     witness_set_ = outcome.witness_set;
-    if (!options_.is_forced && !creates_copy()) co_return check_fence_coverage(*witness_set_, outcome.fenced_servers);
+    if (!options_.is_forced && !creates_copy()) {
+      DCFS_CO_RETURN_IF_ERROR(check_fence_coverage(*witness_set_, outcome.fenced_servers));
+      exclude_lost_witnesses(get_map(), *witness_set_, outcome.fenced_servers);
+      co_return Status();
+    }
     witness_set_->Clear();
     for (const ClusterSurvey::Server& server : survey_.get_servers()) {
       proto::WitnessSet::Witness& witness = *witness_set_->add_witnesses();
@@ -517,6 +531,7 @@ class Recovery {
     if (group.source.kind == StateSource::Kind::kNone)
       last_counter = std::max(last_counter, choose_initial_id_floor(group.source));
     ShardRewriter rewriter(shard, first_term_, last_counter, get_backup_age(group.source));
+    if (group.source.kind == StateSource::Kind::kBackup) rewriter.set_backup_log_index(group.source.position.index());
     DCFS_CO_RETURN_IF_ERROR(co_await read_source(id, [&](proto::StatePage page) -> Task<Status> {
       DCFS_CO_ASSIGN_OR_RETURN(proto::StatePage rewritten, rewriter.rewrite_page(std::move(page)));
       co_return co_await group.import->add_page(std::move(rewritten));
@@ -547,8 +562,18 @@ class Recovery {
     manager::ManagerState state(store);
     state.apply(rewritten.change, store);
     manager::StateUpdate update(state);
-    for (RaftGroupId id = 0; id < group_count_; ++id) update.put_raft_group(describe_members(id));
+    for (RaftGroupId id = 0; id < group_count_; ++id) {
+      proto::RaftGroupRecord record = describe_members(id);
+      // A server that is down cannot report its diverged store again.
+      if (const proto::RaftGroupRecord* known = get_map().get_raft_groups().find(id); known && !is_map_of_ancestor())
+        *record.mutable_diverged_server_ids() = known->diverged_server_ids();
+      update.put_raft_group(std::move(record));
+    }
     if (fixes_shard_count()) update.put_setting(kShardCountKey, std::to_string(group_count_ - 1));
+    for (const auto& [key, value] : protection_.changed_settings) {
+      update.put_setting(key, value);
+      update.add_event(fmt::format("the recovery has set {} to {}", key, value));
+    }
     update.add_event(fmt::format("the manager was recovered {}", group.source.description));
     state.apply(update.get_change(), store);
     for (proto::StatePage& page : store.list_pages())
@@ -648,6 +673,7 @@ class Recovery {
   Status missing_source_;
   std::optional<manager::ManagerState> manager_state_;  // Set if the manager is lost.
   DriveSurveys drives_;
+  ProtectionPlan protection_;
   std::optional<proto::WitnessSet> witness_set_;
   uint64_t first_term_ = 0;
   std::optional<Lineage> surveyed_lineage_;

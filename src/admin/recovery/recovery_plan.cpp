@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "cluster/generation.h"
+#include "cluster/racks.h"
 
 namespace dcfs::recovery {
 namespace {
@@ -74,19 +75,23 @@ bool lacks_backup_position(const ClusterSurvey& survey, RaftGroupId raft_group, 
 }
 
 std::vector<proto::RaftMember> choose_members(const ClusterSurvey& survey, const ClusterMap& map,
-                                              RaftGroupId raft_group) {
+                                              const ClusterSettings& settings, RaftGroupId raft_group) {
   const std::vector<ClusterSurvey::Server>& servers = survey.get_servers();
-  const size_t target_count = get_raft_replica_count(map.get_settings());
+  const size_t target_count = get_raft_replica_count(settings);
   std::vector<proto::RaftMember> members;
   std::set<uint64_t> domains;
-  // Servers with a disk fault count only in the second round.
-  for (size_t step = 0; step < 2 * servers.size() && members.size() < target_count; ++step) {
+  std::multiset<uint64_t> racks;
+  // Servers above the rack limit count only from the second round, and those with a disk fault only in the third.
+  for (size_t step = 0; step < 3 * servers.size() && members.size() < target_count; ++step) {
     const ClusterSurvey::Server& candidate = servers[(raft_group * target_count + step) % servers.size()];
-    if (step < servers.size() && !candidate.metadata_disk_fault().empty()) continue;
+    if (step < 2 * servers.size() && !candidate.metadata_disk_fault().empty()) continue;
     const proto::ServerRecord& server = candidate.server();
     const proto::ServerRecord* known = map.get_servers().find(server.id());
     if (known != nullptr && known->mode() == proto::REMOVED) continue;
-    if (!domains.insert(get_failure_domain(server)).second) continue;
+    const bool is_rack_full =
+        settings.max_pieces_per_rack > 0 && racks.count(get_rack(server)) >= settings.max_pieces_per_rack;
+    if ((step < servers.size() && is_rack_full) || !domains.insert(get_failure_domain(server)).second) continue;
+    racks.insert(get_rack(server));
     proto::RaftMember& member = members.emplace_back();
     member.set_replica_id(get_random()() | 1);
     member.set_server_id(server.id());

@@ -20,10 +20,10 @@ struct StateSource {
 Result<StateSource> choose_source(const ClusterSurvey& survey, const BackupReader* backup, RaftGroupId raft_group);
 // True if the group has a leader in the generation of a backup's `position`, whose log lacks that entry.
 bool lacks_backup_position(const ClusterSurvey& survey, RaftGroupId raft_group, const proto::LogPosition& position);
-// Returns new replicas on reachable servers in distinct failure domains. The manager's go to the first servers of the
-// survey, because clients and servers look for it among their seeds.
+// Returns new replicas on reachable servers in distinct failure domains, within the rack limit if possible. The
+// manager's go to the first servers of the survey, because clients and servers look for it among their seeds.
 std::vector<proto::RaftMember> choose_members(const ClusterSurvey& survey, const ClusterMap& map,
-                                              RaftGroupId raft_group);
+                                              const ClusterSettings& settings, RaftGroupId raft_group);
 // Returns a term above every term, log index, epoch and version that an earlier generation can have used.
 uint64_t choose_first_term(const ClusterSurvey& survey, const DriveSurveys& drives, const BackupReader* backup);
 // Returns the highest id floor of any Raft group's generation that a drive has stored.

@@ -83,6 +83,7 @@ Status ShardRewriter::rewrite_shard_record(std::string& value) {
   if (is_backup_) {
     record.set_last_protected_stripe_id(make_sharded_id(shard_, record.last_stripe_counter()));
     record.clear_pinned_raw_bytes();
+    record.set_released_log_index(std::max(record.released_log_index(), backup_log_index_));
   }
   generation_.set_id_floor(id_floor);
   record.set_last_inode_counter(id_floor);

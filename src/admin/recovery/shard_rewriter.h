@@ -21,6 +21,8 @@ class ShardRewriter {
   // `last_known_counter` is the highest id counter seen outside the state. `backup_age` is unset for a survivor.
   ShardRewriter(ShardId shard, uint64_t first_term, uint64_t last_known_counter, std::optional<Duration> backup_age);
 
+  // A backup's snapshot precedes its own release of the earlier backups' pins, which the rewritten state records.
+  void set_backup_log_index(uint64_t log_index) { backup_log_index_ = log_index; }
   Result<proto::StatePage> rewrite_page(proto::StatePage page);
   // Returns the state of a new shard if the pages so far had no shard record, and an empty page otherwise.
   Result<proto::StatePage> make_last_page();
@@ -35,6 +37,7 @@ class ShardRewriter {
   uint64_t last_known_counter_;
   Duration age_;
   bool is_backup_;
+  uint64_t backup_log_index_ = 0;
   proto::RaftGeneration generation_;
 };
 

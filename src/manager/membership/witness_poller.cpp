@@ -39,6 +39,18 @@ Task<> WitnessPoller::remove_witness(ServerId id) {
   }
 }
 
+Task<> WitnessPoller::exclude_silent_witnesses() {
+  while (true) {
+    proto::WitnessSet set = get_set();
+    std::set<ServerId> up_ids;
+    for (const auto& [id, server] : state_.get_servers()) {
+      if (server.record->state() == proto::UP) up_ids.insert(id);
+    }
+    if (!exclude_lost_witnesses(state_.get_map(), set, up_ids)) co_return;
+    co_await commit_set(std::move(set));
+  }
+}
+
 Task<> WitnessPoller::lift_fence(uint64_t first_term) {
   while (get_set().lifted_first_term() < first_term) {
     proto::WitnessSet set = get_set();
@@ -87,7 +99,7 @@ bool WitnessPoller::is_confirmed(uint64_t sequence) const {
   const auto has_no_objection = [&](const Peer& peer) {
     return has_confirmed(peer) || (peer.answered_sequence >= sequence && peer.has_verdict(PollWitness::EMPTY));
   };
-  return is_quorum(get_set(), select_peers(has_confirmed)) ||
+  return is_deletion_quorum(state_.get_map(), get_set(), select_peers(has_confirmed)) ||
          (!get_set().witnesses().empty() && list_other_witness_ids(get_set(), select_peers(has_no_objection)).empty());
 }
 
@@ -189,7 +201,7 @@ std::optional<proto::WitnessSet> WitnessPoller::plan_next_set() const {
     return set;
   }
   const std::set<ServerId> stored_ids = select_peers([this](const Peer& peer) { return has_stored_set(peer); });
-  if (!is_quorum(set, stored_ids)) return std::nullopt;
+  if (!is_deletion_quorum(map, set, stored_ids)) return std::nullopt;
   if (set.is_initial()) {
     const auto is_pending = [&](const auto& entry) {
       const proto::ServerState& server = entry.second.state;

@@ -66,6 +66,16 @@ def test_a_run_begins_with_a_server_that_is_down(prepare_cluster):
     assert "command of server 3" in cluster.run_client_command("upgrade run", *arguments, check=False).stderr
 
 
+def test_a_rollback_restarts_a_server_on_which_the_new_release_has_not_started(prepare_cluster):
+    cluster = create_unfinalized_cluster(prepare_cluster)
+    arguments = ["--restart-command", "false {id}", "--target-version", "9.9"]
+    assert "command of server 0" in cluster.run_client_command("upgrade run", *arguments, check=False).stderr
+    cluster.kill_servers(0)
+    cluster.wait_for_state(0, "down")
+    cluster.run_client_command("upgrade run", "--timeout", "20s", "--restart-command", make_restart_command(cluster))
+    assert {(server["state"], server["mode"]) for server in cluster.get_status()["servers"]} == {("up", "in_service")}
+
+
 def test_bad_arguments_change_no_level(prepare_cluster):
     cluster = create_unfinalized_cluster(prepare_cluster)
     for name, *arguments, expected_error in [

@@ -204,8 +204,8 @@ TEST(DeletionFenceTest, DeletionsContinueAfterNineConsecutiveLossesAndARecoveryT
   fixture.erase_stores(fixture.list_running_servers(), "0-");
   ASSERT_OK(fixture.restore());
   fixture.run_for(12min);
-  ASSERT_OK(fixture.back_up());
   fixture.run_fsck();
+  ASSERT_OK(fixture.back_up());
   expect_deletions(fixture);
 }
 
@@ -257,9 +257,84 @@ TEST(DeletionFenceTest, TheStatusShowsASuspensionUntilDestroyedServersAreRemoved
   EXPECT_THAT(describe_faults(fixture), testing::ContainsRegex("deletions are suspended.*remove --force"));
 
   SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
-  ASSERT_OK(fixture.cluster.run(client, [&] {
-    return set_service_mode(*client.cluster, {lost_servers.front()}, proto::REMOVED, /*is_forced=*/true);
-  }));
+  // As many failure domains as there are parity pieces may stay silent.
+  for (; lost_servers.size() > 2; lost_servers.pop_back()) {
+    fixture.run_for(10s);
+    EXPECT_THAT(describe_faults(fixture), HasSubstr("deletions are suspended"));
+    ASSERT_OK(fixture.cluster.run(client, [&] {
+      return set_service_mode(*client.cluster, {lost_servers.back()}, proto::REMOVED, /*is_forced=*/true);
+    }));
+  }
+  expect_deletions(fixture);
+}
+
+// The parameter tells whether the recovery is forced. Otherwise a fenced server is rolled back with its drive.
+class SupersededMajorityTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Forced, SupersededMajorityTest, testing::Bool());
+
+TEST_P(SupersededMajorityTest, FilesThatAreDeletedThereKeepTheirPieces) {
+  RecoveryFixture fixture(make_options(14));
+  write_files(fixture);
+  std::vector<ServerId> lost_servers = choose_lost_servers(fixture, GetParam() ? 8 : 7);
+  fixture.crash_servers(lost_servers);
+  std::vector<ServerId> fenced_servers = fixture.list_running_servers();
+  SimulatedServer& restored = fixture.cluster.get_server(fenced_servers.back());
+  const SimulatedKeyValueEngine old_disk = restored.engine;
+  const SimulatedDrive old_drive = *restored.drives[0];
+  recovery::RecoveryOptions options = fixture.make_options(false, fenced_servers);
+  options.is_forced = GetParam();
+  ASSERT_OK(fixture.run_recovery(options));
+  fixture.crash_servers(fenced_servers);
+  if (!GetParam()) {
+    restored.engine.restore(old_disk);
+    restored.drives[0]->restore(old_drive);
+    lost_servers.push_back(fenced_servers.back());
+    fenced_servers.pop_back();
+  }
+  fixture.start_servers(lost_servers);
+  fixture.run_for(30s);
+  TestClient client(fixture.cluster);
+  for (int index = 0; index < kFileCount; ++index) ASSERT_OK(client.remove(std::to_string(index)));
+  fixture.run_for(1min);
+
+  fixture.start_servers(fenced_servers);
+  fixture.run_for(1min);
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+// The parameter is the Raft group that loses three voters.
+class LostWitnessTest : public testing::TestWithParam<RaftGroupId> {};
+
+INSTANTIATE_TEST_SUITE_P(Groups, LostWitnessTest, testing::Values(kManagerRaftGroup, kShardGroup));
+
+TEST_P(LostWitnessTest, DeletionsContinueAfterARecoveryWithoutTheLostServers) {
+  RecoveryFixture fixture(make_options(14));
+  std::vector<ServerId> lost_servers = fixture.list_voters(GetParam());
+  lost_servers.resize(3);
+  fixture.crash_servers(lost_servers);
+  ASSERT_OK(fixture.recover_quorum());
+  fixture.run_for(30s);
+  fixture.run_fsck();
+  write_files(fixture);
+  expect_deletions(fixture);
+}
+
+TEST(DeletionFenceTest, DeletionsContinueAfterTheLossOfTwoPlacementRacksWithMostServers) {
+  SimulatedClusterOptions options = make_options(7);
+  options.placement_rack_count = 7;
+  options.settings["layout.max_pieces_per_rack"] = "1";
+  RecoveryFixture fixture(options);
+  std::vector<ServerId> lost_servers{5, 6};
+  while (lost_servers.size() < 6) {
+    const ServerId id = lost_servers.emplace_back(fixture.cluster.add_server());
+    fixture.cluster.crash_server(id);
+    fixture.cluster.get_server(id).record.set_placement_rack(5 + id % 2);
+    fixture.cluster.start_server(id);
+  }
+  fixture.run_for(5min);
+  write_files(fixture);
+  fixture.crash_servers(lost_servers);
   expect_deletions(fixture);
 }
 

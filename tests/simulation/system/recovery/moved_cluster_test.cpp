@@ -34,6 +34,8 @@ TEST_P(MovedClusterTest, ABackupFromBeforeBothMovesIsRestoredInThePresentLineage
     options.target = RecoveryTarget::kMove;
     ASSERT_EQ(run_recovery(options).get_message(), "");
     run_for(20s);
+    // No backup replaces a file before fsck has run.
+    std::filesystem::remove(backup_path);
     ASSERT_TRUE(back_up().is_ok());
   }
   const uint64_t lineage_id = fetch_lineage().id;

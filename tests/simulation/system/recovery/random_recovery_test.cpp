@@ -17,6 +17,10 @@ uint64_t read_variable(const char* name, uint64_t default_value) {
 
 class RandomRecoveryTest : public testing::TestWithParam<uint64_t> {
  protected:
+  explicit RandomRecoveryTest(
+      SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(GetParam(), kInitialServerCount))
+      : fixture(std::move(options)) {}
+
   std::vector<ServerId> choose_servers(std::vector<ServerId> servers, size_t count) {
     std::ranges::shuffle(servers, random);
     servers.resize(std::min(count, servers.size()));
@@ -126,7 +130,7 @@ class RandomRecoveryTest : public testing::TestWithParam<uint64_t> {
     fixture.run_for(draw_duration(20s));
   }
 
-  RecoveryFixture fixture{RecoveryFixture::make_deployment_options(GetParam(), kInitialServerCount)};
+  RecoveryFixture fixture;
   std::mt19937_64 random{GetParam()};
   uint32_t drain_count = 0;
 };
@@ -181,9 +185,62 @@ TEST_P(RandomRecoveryTest, NoFileIsLostWithDrainsPartitionsWrongClocksAndLostSto
   }
 }
 
+// It has seven placement racks of two servers.
+class RandomRecoveryTestWithRacks : public RandomRecoveryTest {
+ protected:
+  RandomRecoveryTestWithRacks() : RandomRecoveryTest(make_rack_options()) {}
+
+  static SimulatedClusterOptions make_rack_options() {
+    SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(GetParam(), kInitialServerCount);
+    options.placement_rack_count = 7;
+    options.settings["layout.max_pieces_per_rack"] = std::to_string(1 + GetParam() % 2);
+    return options;
+  }
+};
+
+// Either an election waits for one paused voter after a power cut, or three voters are paused and one of them resumes.
+TEST_P(RandomRecoveryTestWithRacks, NoConfirmedFileIsLostIfAGroupElectsALeaderDuringTheCommand) {
+  for (int round = 0; round < 2; ++round) {
+    SCOPED_TRACE(fmt::format("round {}", round));
+    fixture.write_directories(fmt::format("/before-{}-", round), 3);
+    const bool has_power_cut = random() % 2 == 0;
+    const std::vector<ServerId> voters =
+        fixture.list_voters(random() % 2 == 0 ? kManagerRaftGroup : get_raft_group_of_shard(0));
+    const std::vector<ServerId> paused_servers = choose_servers(voters, has_power_cut ? 1 : 3);
+    for (const ServerId id : paused_servers) fixture.cluster.get_server(id).process->pause();
+    if (has_power_cut) {
+      std::vector<ServerId> servers = list_all_servers();
+      std::erase(servers, paused_servers[0]);
+      fixture.crash_servers(servers);
+      fixture.start_servers(servers);
+    }
+    fixture.run_for(draw_duration(10s));
+    std::optional<Status> status;
+    SimulatedClient& client = fixture.start_recovery(status);
+    if (!has_power_cut) {
+      fixture.run_for(8s + draw_duration(12s));
+      fixture.cluster.get_server(paused_servers[0]).process->resume();
+    }
+    ASSERT_NO_FATAL_FAILURE(fixture.create_files_until(status));
+    fixture.cluster.crash_client(client);
+    EXPECT_TRUE(!has_power_cut || status->get_code() == ErrorCode::kAlreadyExists) << status->to_string();
+
+    fixture.crash_servers(paused_servers);
+    fixture.start_servers(paused_servers);
+    fixture.run_for(30s);
+    // It lifts the fence of a command that was refused.
+    std::ignore = fixture.recover_quorum();
+    ASSERT_NO_FATAL_FAILURE(fixture.expect_whole_cluster());
+    EXPECT_TRUE(fixture.get_status().loss_tolerance().has_server_count_with_rack());
+  }
+}
+
 const uint64_t kFirstSeed = read_variable("DCFS_FIRST_SEED", 1);
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomRecoveryTest,
+                         testing::Range<uint64_t>(kFirstSeed, kFirstSeed + read_variable("DCFS_SEED_COUNT", 12)),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomRecoveryTestWithRacks,
                          testing::Range<uint64_t>(kFirstSeed, kFirstSeed + read_variable("DCFS_SEED_COUNT", 12)),
                          testing::PrintToStringParamName());
 

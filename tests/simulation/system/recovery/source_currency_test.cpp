@@ -1,6 +1,7 @@
 // A recovery replaces no state that is newer than its source, and keeps no group that is behind the backup.
 #include <gmock/gmock.h>
 
+#include "common/files.h"
 #include "simulation/system/support/recovery_fixture.h"
 
 namespace dcfs {
@@ -17,40 +18,6 @@ SimulatedClusterOptions make_options(uint32_t server_count, uint64_t seed = 1) {
   SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(seed, server_count);
   options.settings["metadata.shards"] = "1";
   return options;
-}
-
-SimulatedClient& start_recovery(RecoveryFixture& fixture, std::optional<Status>& status) {
-  SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
-  client.process->run_function([&] {
-    client.scope->spawn([&]() -> Task<> {
-      const auto options = fixture.make_options(false, fixture.list_running_servers());
-      status = co_await recovery::recover_metadata(*client.cluster, options);
-    });
-  });
-  return client;
-}
-
-// Creates empty files until `status` is set, and enters the confirmed ones in `fixture.expected`.
-void create_files_until(RecoveryFixture& fixture, const std::optional<Status>& status) {
-  SimulatedClient& client = fixture.writer.get_client();
-  bool is_finished = false;
-  client.process->run_function([&] {
-    client.scope->spawn([&]() -> Task<> {
-      for (int index = 0; !status; ++index) {
-        const std::string name = fmt::format("file-{}", index);
-        if ((co_await client.file_system->create_inode(kRootInode, name, {.mode = S_IFREG | 0644})).is_ok())
-          fixture.expected["/" + name] = "";
-        co_await sleep_for(100ms);
-      }
-      is_finished = true;
-    });
-  });
-  ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return is_finished; }, 10min));
-}
-
-void expect_confirmed_files(RecoveryFixture& fixture) {
-  const Tree tree = fixture.read_tree();
-  for (const auto& [path, contents] : fixture.expected) EXPECT_TRUE(tree.contains(path)) << path << fixture.output;
 }
 
 // The parameter is the delay of the command, in seconds.
@@ -81,13 +48,16 @@ TEST_P(ReturningVoterTest, NoConfirmedFileIsLost) {
   const std::vector<ServerId> voters = fixture.list_voters(kShardGroup);
   for (const ServerId id : {voters[0], voters[1], voters[2]}) fixture.cluster.get_server(id).process->pause();
   std::optional<Status> status;
-  start_recovery(fixture, status);
+  fixture.start_recovery(status);
   ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return !fixture.output.empty(); }, 2min));
   fixture.run_for(GetParam() * 500ms);
   fixture.cluster.get_server(voters[0]).process->resume();
-  ASSERT_NO_FATAL_FAILURE(create_files_until(fixture, status));
+  ASSERT_NO_FATAL_FAILURE(fixture.create_files_until(status));
+  for (const ServerId id : {voters[1], voters[2]}) fixture.cluster.get_server(id).process->resume();
   fixture.run_for(30s);
-  expect_confirmed_files(fixture);
+  // It lifts the fence of a command that was refused.
+  std::ignore = fixture.recover_quorum();
+  fixture.expect_whole_cluster();
 }
 
 TEST(SuspendedReplicaTest, ResumesAfterTheCommandIsPausedAndTheCommandThenReplacesNothing) {
@@ -95,7 +65,7 @@ TEST(SuspendedReplicaTest, ResumesAfterTheCommandIsPausedAndTheCommandThenReplac
   const std::vector<ServerId> voters = fixture.list_voters(kShardGroup);
   for (const ServerId id : {voters[0], voters[1], voters[2]}) fixture.cluster.get_server(id).process->pause();
   std::optional<Status> status;
-  SimulatedClient& client = start_recovery(fixture, status);
+  SimulatedClient& client = fixture.start_recovery(status);
   ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return !fixture.output.empty(); }, 2min));
   fixture.run_for(3s);
   ASSERT_FALSE(status);
@@ -105,8 +75,8 @@ TEST(SuspendedReplicaTest, ResumesAfterTheCommandIsPausedAndTheCommandThenReplac
   fixture.write_file("/file", 100);
   client.process->resume();
   ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return status.has_value(); }, 2min));
-  EXPECT_EQ(status->get_code(), ErrorCode::kStaleVersion) << status->to_string();
-  expect_confirmed_files(fixture);
+  EXPECT_FALSE(status->is_ok());
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
 }
 
 // The parameter is the Raft group that the first recovery replaces.
@@ -191,6 +161,64 @@ TEST(RolledBackQuorumTest, AHolderThatReturnsAfterItsReplacementIsKeptAndReporte
   EXPECT_THAT(*fixture.cluster.get_server(2).engine.list_stores(),
               testing::Contains(testing::StartsWith("diverged-1-")));
   EXPECT_NE(fixture.get_status().health(), proto::GetClusterStatus::HEALTHY);
+}
+
+TEST(UncheckedBackupTest, ReplacesNeitherTheFileNorThePinsOfThePreviousOne) {
+  RecoveryFixture fixture(make_options(12));
+  ASSERT_OK(fixture.back_up());
+  fixture.erase_replicas(kShardGroup);
+  ASSERT_OK(fixture.restore());
+  const Result<std::string> previous_contents = read_text_file(fixture.backup_path);
+  EXPECT_THAT(fixture.back_up().get_message(), HasSubstr("was not replaced"));
+  EXPECT_TRUE(*read_text_file(fixture.backup_path) == *previous_contents);
+  recovery::RecoveryOptions options = fixture.make_options(true);
+  options.is_dry_run = true;
+  ASSERT_OK(fixture.run_recovery(options));
+  options.backup_path = fixture.backup_path.string() + ".unchecked";
+  ASSERT_OK(fixture.run_recovery(options));
+
+  fixture.run_fsck();
+  ASSERT_OK(fixture.back_up());
+  EXPECT_TRUE(*read_text_file(fixture.backup_path) != *previous_contents);
+}
+
+TEST(UncheckedBackupTest, ASupersededQuorumDoesNotReplaceTheFile) {
+  RecoveryFixture fixture(make_options(7));
+  ASSERT_OK(fixture.back_up());
+  std::vector<ServerId> lost_servers = fixture.list_voters(kShardGroup);
+  std::ranges::sort(lost_servers);
+  lost_servers.pop_back();
+  fixture.crash_servers(lost_servers);
+  const std::vector<ServerId> fenced_servers = fixture.list_running_servers();
+  recovery::RecoveryOptions options = fixture.make_options(false, fenced_servers);
+  options.is_forced = true;
+  ASSERT_OK(fixture.run_recovery(options));
+  fixture.crash_servers(fenced_servers);
+  fixture.start_servers(lost_servers);
+  fixture.run_for(20s);
+  EXPECT_THAT(fixture.back_up().get_message(), HasSubstr("superseded the metadata"));
+}
+
+// The parameter tells whether the cluster is restored from the newer backup.
+class OutdatedBackupTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(NewerSource, OutdatedBackupTest, testing::Bool());
+
+TEST_P(OutdatedBackupTest, TheDryRunApprovesOnlyTheSourceOfTheRestore) {
+  RecoveryFixture fixture(make_options(12));
+  recovery::RecoveryOptions source_options = fixture.make_options(true);
+  recovery::RecoveryOptions other_options = source_options;
+  const std::filesystem::path older_path = fixture.backup_path.string() + ".older";
+  (GetParam() ? other_options : source_options).backup_path = older_path;
+  ASSERT_OK(fixture.back_up());
+  std::filesystem::rename(fixture.backup_path, older_path);
+  ASSERT_OK(fixture.back_up());
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  ASSERT_OK(fixture.run_recovery(source_options));
+  fixture.run_fsck();
+  source_options.is_dry_run = other_options.is_dry_run = true;
+  ASSERT_OK(fixture.run_recovery(source_options));
+  EXPECT_EQ(fixture.run_recovery(other_options).get_code(), ErrorCode::kStaleVersion);
 }
 
 }  // namespace

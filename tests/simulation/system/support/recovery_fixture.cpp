@@ -171,6 +171,33 @@ Status RecoveryFixture::run_recovery(const recovery::RecoveryOptions& options) {
   return status;
 }
 
+SimulatedClient& RecoveryFixture::start_recovery(std::optional<Status>& status) {
+  SimulatedClient& client = cluster.add_unconnected_client(Role::kAdministrator);
+  client.process->run_function([&] {
+    client.scope->spawn([&client, &status, options = make_options(false, list_running_servers())]() -> Task<> {
+      status = co_await recovery::recover_metadata(*client.cluster, options);
+    });
+  });
+  return client;
+}
+
+void RecoveryFixture::create_files_until(const std::optional<Status>& status) {
+  std::vector<std::string> unconfirmed_names;
+  writer.spawn([&](FileSystem& files) -> Task<> {
+    while (!status) {
+      const std::string name = fmt::format("file-{}", ++data_seed_);
+      if ((co_await files.create_inode(kRootInode, name, {.mode = S_IFREG | 0644})).is_ok()) {
+        expected["/" + name] = "";
+      } else {
+        unconfirmed_names.push_back(name);
+      }
+      co_await sleep_for(100ms);
+    }
+  });
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return writer.is_idle(); }, 10min));
+  for (const std::string& name : unconfirmed_names) std::ignore = writer.remove(name);
+}
+
 CheckReport RecoveryFixture::run_fsck() {
   SimulatedClient& client = cluster.add_unconnected_client(Role::kAdministrator);
   EXPECT_TRUE(cluster.run(client, [&] { return client.cluster->wait_for_map(1min); }).is_ok());

@@ -46,6 +46,11 @@ class RecoveryFixture {
   Status restore() { return run_recovery(make_options(true)); }
   Status recover_quorum() { return run_recovery(make_options(false)); }
   Status run_recovery(const recovery::RecoveryOptions& options);
+  // Runs recover-quorum in the background, and sets `status` at its end. Returns the command's process.
+  SimulatedClient& start_recovery(std::optional<Status>& status);
+  // Creates empty files in the root until `status` is set. `expected` gets the confirmed ones, and no other one
+  // remains.
+  void create_files_until(const std::optional<Status>& status);
   // What the recovery reports goes to `output`.
   recovery::RecoveryOptions make_options(bool uses_backup);
   recovery::RecoveryOptions make_options(bool uses_backup, const std::vector<ServerId>& listed_servers);
