@@ -20,6 +20,7 @@ const std::map<Role, std::string> kMethodsByRole = {
      "WatchManagerMap "},
     {Role::kAdministrator,
      " ActivateImport AnnounceGenerations ChangeMembership CheckStripes CloseStateExport ConfirmMoves "
+     "ConfirmDeletions "
      "ConfirmStateExport CreateCredential CreateReplica CreateVolume DeleteVolume EndNamespaceRepair EvictClient "
      "FenceDeletions FinalizeUpgrade ImportState InitializeCluster InspectClient LiftFence ListCredentials "
      "ListDanglingExtents ListStripes LockRecovery Methods OpenStateExport ProtectBackup PurgeUnlinkedInode "
@@ -27,7 +28,7 @@ const std::map<Role, std::string> kMethodsByRole = {
      "RepairNamespace SetServiceMode SetSetting StoreFloors SurveyDrives SurveyPeers SurveyServer TransferLeadership "
      "UpdateCredential UpdateVolume VerifyJournal VerifyReplicas "},
     {Role::kServer,
-     " AppendRaftEntries ConfirmDeletions CopyExtents CountStripes DeleteReplica DeleteStripes Exchange "
+     " AppendRaftEntries CancelRecovery CopyExtents CountStripes DeleteReplica DeleteStripes Exchange "
      "ExchangeReplicaLocations FinishTransaction GetTransactionState Heartbeat InspectInode InstallRaftSnapshot "
      "InventorySlots ListBlockedGroups ListGenerations Method PollWitness PrepareRebuild PrepareTransaction "
      "PurgeDirectory RecordEvents RenewSessions ReportGroupTasks ReportLostWriters ReportSlots RequestRaftVote "
