@@ -61,6 +61,7 @@ void print_json_report(const CheckReport& report) {
                                        {"unreachable", report.unreachable_piece_count}}},
                                      {"metadata", {{"fully_replicated", report.is_metadata_fully_replicated}}},
                                      {"corrected_usage_records", report.corrected_usage_count},
+                                     {"name_repairs", report.name_repairs},
                                      {"garbage_collection", report.is_garbage_collection_off() ? "off" : "on"},
                                      {"affected_files", files},
                                      {"errors", report.errors}});
@@ -69,7 +70,7 @@ void print_json_report(const CheckReport& report) {
 
 void print_text_report(const CheckReport& report) {
   fmt::print("Verified  {}{}\n", format_size(report.verified_bytes),
-             report.is_quick ? " (--quick reads only the stripes that lack a piece)" : "");
+             report.is_quick ? " (--quick reads only the stripes that lack a piece or are known to be corrupt)" : "");
   fmt::print("Stripes   {}: {} degraded, {} unavailable\n", report.stripe_count, report.degraded_stripe_count,
              report.unavailable_stripe_count);
   fmt::print("Pieces    {}: {} missing, {} corrupt, {} unreachable\n", report.piece_count, report.missing_piece_count,
@@ -96,6 +97,7 @@ void print_text_report(const CheckReport& report) {
   if (report.corrected_usage_count > 0) {
     fmt::print("Corrected the usage of {} pairs of a volume and a user\n", report.corrected_usage_count);
   }
+  for (const std::string& line : report.name_repairs) fmt::print("{}\n", line);
   for (const std::string& error : report.errors) fmt::print("Not checked: {}\n", error);
   if (report.is_garbage_collection_off()) {
     fmt::print("Garbage collection stays off: {}\n", report.recovery_status->get_message());
@@ -132,7 +134,10 @@ Status run_fsck(const std::filesystem::path& config_path, const FsckArguments& a
       return purge_unlinked_files(client->get_cluster(), report);
     }));
     if (!arguments.is_json) fmt::print("Purged    {} unavailable files without a link\n", purged_count);
-    if (purged_count > 0) report = client->get_loop().run_task(run_check);
+    if (purged_count > 0) {
+      const CheckReport first = std::exchange(report, client->get_loop().run_task(run_check));
+      report.name_repairs.insert(report.name_repairs.begin(), first.name_repairs.begin(), first.name_repairs.end());
+    }
   }
   (arguments.is_json ? print_json_report : print_text_report)(report);
   if (report.is_clean()) return {};
@@ -149,7 +154,7 @@ void add_fsck_command(CLI::App& app) {
                                          [arguments](const auto& path) { return run_fsck(path, *arguments); });
   command.add_flag("--json", arguments->is_json, "Print JSON");
   command.add_flag("--quick", arguments->options.is_quick,
-                   "Check that every piece exists, and read only the stripes that lack one");
+                   "Check that every piece exists, and read only the stripes that lack one or are known to be corrupt");
   command
       .add_option("--state-file", arguments->options.state_path, "Save the progress in this file, and resume from it")
       ->option_text("FILE");

@@ -79,5 +79,17 @@ TEST_F(VolumeTest, InodesThatARestoreLeavesWithoutANameStayInTheirVolume) {
   EXPECT_EQ(run_fsck().corrected_usage_count, 0);
 }
 
+TEST_F(VolumeTest, TheUsageIncludesARemovalThatHasJustReturned) {
+  const VolumeId volume_id = add_volume("removals");
+  for (const ServerId id : list_running_servers()) {
+    cluster.set_limits(cluster.get_server(id), {.store_syncs_per_second = 100});
+  }
+  for (int count = 0; count < 12; ++count) {
+    ASSERT_TRUE(create_inode(volume_id, "directory", {.mode = S_IFDIR | 0755}).is_ok());
+    ASSERT_TRUE(writer.run([&](FileSystem& files) { return files.remove(volume_id, "directory", true); }).is_ok());
+    ASSERT_EQ(get_usage(volume_id), UsagePair(0, 1));
+  }
+}
+
 }  // namespace
 }  // namespace dcfs
