@@ -400,8 +400,14 @@ Task<Status> FileSystem::renew_size_watch(InodeId inode) {
 
 void FileSystem::forget_pages(InodeId inode) { components_->files.get_pages().forget_inode(inode); }
 
-bool FileSystem::has_read_only_pages(InodeId inode) const {
-  return components_->files.get_pages().overlaps(inode, kWholeFile, client::LeaseKind::kRead);
+bool FileSystem::may_get_stores(InodeId inode) const {
+  const auto file = components_->files.find_file(inode);
+  return has_writable_pages(inode) || (file && file->handles.has_open_handle_with(&OpenFlags::may_dirty_pages));
+}
+
+Task<Result<std::shared_ptr<client::LeasePin>>> FileSystem::punch_hole(proto::SetAttributes::Request changes,
+                                                                       Caller caller) {
+  co_return co_await components_->files.punch_hole(changes, components_->make_guard(std::move(caller)));
 }
 
 std::optional<uint64_t> FileSystem::get_known_size(InodeId inode) const {

@@ -21,6 +21,7 @@ class KernelCache;
 struct KernelState;
 namespace client {
 class FileWrite;
+class LeasePin;
 class MetadataClient;
 class RestartLog;
 }  // namespace client
@@ -173,8 +174,10 @@ class FileSystem {
   Task<Status> renew_size_watch(InodeId inode);
   // The kernel has evicted the inode with its pages.
   void forget_pages(InodeId inode);
-  // True if the kernel has read pages of the file under a read lease that this client still has.
-  bool has_read_only_pages(InodeId inode) const;
+  // True if the file has a handle with OpenFlags::may_dirty_pages, or pages that may be dirty.
+  bool may_get_stores(InodeId inode) const;
+  // Like set_attributes(), for `changes` with a `punch_hole`. No other client sees the hole while the result is valid.
+  Task<Result<std::shared_ptr<client::LeasePin>>> punch_hole(proto::SetAttributes::Request changes, Caller caller);
   // Returns the size of an open file. With a kernel cache, it includes every change that has returned on any client.
   std::optional<uint64_t> get_known_size(InodeId inode) const;
   // True if a change of the size of an open file waits for other mounts.

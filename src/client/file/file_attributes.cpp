@@ -4,16 +4,27 @@
 
 #include "cluster/attribute_changes.h"
 #include "common/file_mode.h"
+#include "common/scope_exit.h"
 
 namespace dcfs::client {
 namespace {
 
-Task<Result<proto::Attributes>> change_attributes(OpenFile& file, const proto::SetAttributes::Request& request,
-                                                  MutationGuard guard) {
-  const Semaphore::Permit lock = co_await file.lock_exclusively();
+// Other clients can see the change before this mount's kernel has the reply, and drops these pages itself.
+Task<> invalidate_changed_pages(OpenFile& file, const proto::SetAttributes::Request& request) {
   if (const Range hole = Range::from_proto(request.punch_hole()).intersect({0, kMaxFileSize}); !hole.is_empty()) {
     co_await file.pages.invalidate(file.inode, hole.expand_to_blocks());
   }
+  // A truncation blocks write-backs, so the mount has dropped the writable pages before its request if it could.
+  if (request.has_size() && request.size() < file.size_watch.get_known_size().size &&
+      file.get_possibly_dirty_pages().is_empty()) {
+    co_await file.pages.invalidate(file.inode, {align_down(request.size(), kBlockSize), kWholeFile.end});
+  }
+}
+
+Task<Result<proto::Attributes>> change_attributes(OpenFile& file, const proto::SetAttributes::Request& request,
+                                                  MutationGuard guard, LeasePin* pin) {
+  const Semaphore::Permit lock = co_await file.lock_exclusively();
+  co_await invalidate_changed_pages(file, request);
   std::shared_ptr<MetadataClient::AttributeChange> change;
   if (!changes_contents(request) && !file.pipeline.is_empty() && !file.range_locks.contains(is_any_range_lock)) {
     file.may_have_set_id_bits |= get_set_id_bits(request.permissions()) != 0;
@@ -23,10 +34,22 @@ Task<Result<proto::Attributes>> change_attributes(OpenFile& file, const proto::S
   DCFS_CO_RETURN_IF_ERROR(co_await file.sync());
   if (auto result = change ? std::move(change->result) : std::nullopt) co_return *std::move(result);
   while (file.range_locks.contains(is_any_range_lock)) co_await file.range_locks.wait_for_existing(is_any_range_lock);
-  // Appends rely on the size that came with the lease. The next grant brings the new one, whatever happens here.
-  if (request.has_size() || request.has_minimum_size()) file.leases.clear();
+  TaskScope deadlock_check;
+  if (pin != nullptr) {
+    DCFS_CO_RETURN_IF_ERROR(co_await pin->acquire());
+    deadlock_check.spawn(pin->release_if_deadlocked());
+  }
+  // Appends rely on the size that came with the lease. The next grant brings the new one, whatever happens here. A
+  // pinned lease cannot be granted again, so it stays if the response brings that size.
+  const bool changes_size = request.has_size() || request.has_minimum_size();
+  bool has_response = false;
+  if (changes_size && pin == nullptr) file.leases.clear();
+  const ScopeExit clear_pinned_leases([&] {
+    if (changes_size && pin != nullptr && !has_response) file.leases.clear();
+  });
   file.may_have_set_id_bits |= get_set_id_bits(request.permissions()) != 0;
   DCFS_CO_ASSIGN_OR_RETURN(auto changed, co_await file.context.metadata.set_attributes(request, std::move(guard)));
+  has_response = true;
   file.pipeline.record_own_change(changed.attributes);
   if (request.has_size() && request.size() == 0) {
     // The file no longer lacks any write.
@@ -42,8 +65,9 @@ Task<Result<proto::Attributes>> change_attributes(OpenFile& file, const proto::S
 
 // The announcement waits for other mounts, so it runs without the mutex.
 Task<Result<proto::Attributes>> set_file_attributes(OpenFile& file, const proto::SetAttributes::Request& request,
-                                                    MutationGuard guard) {
-  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await change_attributes(file, request, std::move(guard)));
+                                                    MutationGuard guard, LeasePin* pin) {
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes,
+                           co_await change_attributes(file, request, std::move(guard), pin));
   if (changes_contents(request) && file.size_watch.needs_announcement(FileSize::from_proto(attributes))) {
     DCFS_CO_RETURN_IF_ERROR(co_await file.size_watch.announce());
   }

@@ -78,10 +78,13 @@ Task<> release_recalled_leases(OpenFile& file, proto::Recall recall) {
       !file.pages.overlaps(file.inode, kWholeFile, LeaseKind::kWrite))
     recall.clear_keeps_leases();
   const bool releases_write_lease = recall.has_write_range() && !recall.keeps_leases();
+  if (releases_write_lease) co_await file.leases.wait_for_grant(Range::from_proto(recall.write_range()));
+  Semaphore::Permit recall_lock = co_await file.recall_mutex.acquire();
   if (releases_write_lease) {
     const uint64_t next_page_offset = file.get_possibly_dirty_pages().find_next_byte(recall.write_range().end());
-    recall = co_await file.leases.begin_release(std::move(recall), next_page_offset);
+    recall = file.leases.begin_release(std::move(recall), next_page_offset);
   }
+  recall_lock = {};
   const ScopeExit end_release([&] {
     if (releases_write_lease) file.leases.end_release(recall);
   });
@@ -144,6 +147,7 @@ Task<> drain_writes(OpenFile& file) {
 void discard_revoked_leases(OpenFile& file) {
   const Status cause(ErrorCode::kIoError, "the shard revoked the write leases");
   if (file.range_locks.revoke_all()) file.record_loss(cause);
+  ++file.revocation_count;
   file.leases.release_all();
   file.pages.discard_writable_pages(file.inode);
   file.pipeline.abort(cause);

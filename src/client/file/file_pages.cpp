@@ -11,9 +11,14 @@ namespace {
 Task<Result<LeaseKind>> lease_and_lock_pages(OpenFile& file, RangeLock& range_lock, Range range,
                                              bool needs_write_lease) {
   const Semaphore::Permit lock = co_await file.lock_shared();
+  // A request for the read lease would wait behind the clients that wait for a LeasePin.
+  needs_write_lease |= file.recall_mutex.get_used_units() > 0 && file.leases.covers(kWholeFile);
   if (!needs_write_lease && !file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages)) {
     DCFS_CO_RETURN_IF_ERROR(co_await file.context.metadata.get_extents(file.inode, range, /*needs_read_lease=*/true));
-    const RangeLocks::Predicate is_conflicting = make_overlap_predicate(range);
+    // These pages cannot become dirty, so they do not conflict with a read, whose own thread may wait for them.
+    const RangeLocks::Predicate is_conflicting = [range](const LockedRange& other) {
+      return !other.needs_read_lease && other.range.overlaps(range);
+    };
     while (file.range_locks.contains(is_conflicting)) co_await file.range_locks.wait_for_existing(is_conflicting);
     if (const auto extents = file.context.metadata.find_cached_extents(file.inode, range);
         extents && !file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages)) {

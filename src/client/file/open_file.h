@@ -65,6 +65,9 @@ struct OpenFile {
   // Orders writes and attribute changes. Writes at explicit offsets share it, so that they wait for their leases in
   // parallel. Recalls and writes to held ranges do not take it.
   Semaphore mutex{kMaxParallelWriteCount};
+  // A LeasePin holds it. Each recall passes it just before it takes effect.
+  Semaphore recall_mutex{1};
+  uint64_t revocation_count = 0;
   // Known while a write lease is held, because a chmod by another client recalls every write lease.
   bool may_have_set_id_bits = true;
   bool may_have_capabilities = false;  // Known while a write lease is held.

@@ -205,6 +205,15 @@ Task<Result<proto::Attributes>> OpenFileTable::set_attributes(const proto::SetAt
   co_return co_await set_file_attributes(*file, request, std::move(guard));
 }
 
+Task<Result<std::shared_ptr<LeasePin>>> OpenFileTable::punch_hole(const proto::SetAttributes::Request& request,
+                                                                  MutationGuard guard) {
+  const std::shared_ptr<OpenFile> file = get_file(request.inode_id());
+  file->update_restart_record();
+  auto pin = std::make_shared<LeasePin>(file);
+  DCFS_CO_RETURN_IF_ERROR(co_await set_file_attributes(*file, request, std::move(guard), pin.get()));
+  co_return pin;
+}
+
 Task<Status> OpenFileTable::set_extended_attribute(const proto::SetExtendedAttribute::Request& request,
                                                    MutationGuard guard) {
   if (request.name() != kCapabilitiesAttribute)

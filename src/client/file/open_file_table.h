@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/file/lease_pin.h"
 #include "client/file/open_file.h"
 
 namespace dcfs::client {
@@ -36,6 +37,7 @@ class OpenFileTable {
 
   Task<Result<proto::Attributes>> get_attributes(InodeId inode, RemoteWrites remote_writes);
   Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request, MutationGuard guard);
+  Task<Result<std::shared_ptr<LeasePin>>> punch_hole(const proto::SetAttributes::Request& request, MutationGuard guard);
   // Lowers the known size, and the kernel's, if they count writes that another client has lost.
   Task<> correct_size(InodeId inode);
   Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request, MutationGuard guard);

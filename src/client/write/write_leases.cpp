@@ -64,20 +64,21 @@ void WriteLeases::record_use(Range range) {
 
 bool WriteLeases::is_idle() const { return !is_acquiring() && get_time() >= last_use_time_ + kIdleTime; }
 
-Task<proto::Recall> WriteLeases::begin_release(proto::Recall recall, uint64_t max_end) {
-  Range range = Range::from_proto(recall.write_range());
-  // If the recall is for a grant in flight, the waiting write uses that first. Otherwise contending writers could take
-  // the lease from each other without ever writing.
+Task<> WriteLeases::wait_for_grant(Range range) {
   const TimePoint deadline = get_time() + kGrantArrivalTimeout;
   while (is_acquiring(range) && !ranges_.overlaps(range) && co_await changed_.wait_until(deadline)) {
   }
+}
+
+proto::Recall WriteLeases::begin_release(proto::Recall recall, uint64_t max_end) {
+  Range range = Range::from_proto(recall.write_range());
   range.end = std::min(find_next_writer(range.end), max_end);
   *recall.mutable_write_range() = range.to_proto();
   ranges_.remove(range);
   used_ranges_.remove(range);
   for (Acquisition& acquisition : acquisitions_) acquisition.releases.push_back(recall);
   releasing_ranges_.push_back(range);
-  co_return recall;
+  return recall;
 }
 
 void WriteLeases::end_release(const proto::Recall& release) {

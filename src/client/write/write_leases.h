@@ -42,9 +42,12 @@ class WriteLeases {
   void record_use(Range range);
   bool is_idle() const;
 
+  // If a recall of `range` is for a grant in flight, the waiting write uses that first. Otherwise contending writers
+  // could take the lease from each other without ever writing.
+  Task<> wait_for_grant(Range range);
   // Stops new writes in the range of `recall` and after it, up to the next active writer or `max_end`. Returns the
   // release for that range, to be passed to end_release() once its writes are committed.
-  Task<proto::Recall> begin_release(proto::Recall recall, uint64_t max_end);
+  proto::Recall begin_release(proto::Recall recall, uint64_t max_end);
   void end_release(const proto::Recall& release);
   // Stops all new writes. The leases stay ours until they are released.
   void clear();

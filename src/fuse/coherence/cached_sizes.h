@@ -9,6 +9,7 @@
 #include "fuse/coherence/append_offsets.h"
 #include "fuse/coherence/kernel_notifier.h"
 #include "fuse/coherence/padded_pages.h"
+#include "fuse/coherence/page_discards.h"
 #include "fuse/coherence/page_truncations.h"
 #include "fuse/procfs/thread_inspection.h"
 #include "fuse/transport/channel.h"
@@ -22,7 +23,7 @@ namespace dcfs::fuse {
 class CachedSizes {
  public:
   CachedSizes(FileSystem& file_system, Channel& channel, KernelNotifier& notifier)
-      : file_system_(file_system), channel_(channel), notifier_(notifier) {}
+      : file_system_(file_system), channel_(channel), notifier_(notifier), page_discards_(notifier) {}
 
   // Returns the size that the kernel should have, if the file is open.
   std::optional<uint64_t> get_size(InodeId inode) const { return file_system_.get_known_size(inode); }
@@ -34,8 +35,8 @@ class CachedSizes {
   // Makes it at least get_size(), and returns that value, which can have grown since. If it `precedes_reply` to a
   // request for attributes, that reply can still lower a larger size.
   Task<std::optional<uint64_t>> increase_kernel_size(InodeId inode, bool precedes_reply = false);
-  // KernelCache::raise_size(). A raise can wait for threads that wait for the pages of `range`. Unless those are
-  // writable, this then returns early, and the pages are dropped before the size grows.
+  // KernelCache::raise_size(). A raise can wait for threads that wait for the pages of `range`. This then returns
+  // early, and the pages are written back up to the old size and dropped before the size grows.
   Task<Status> raise_for_pages(InodeId inode, Range range, uint64_t data_end, bool is_writable);
   // Waits for a lowering that continues in the background, unless its next attempts fail too.
   Task<> wait_for_lowering(InodeId inode);
@@ -48,7 +49,7 @@ class CachedSizes {
   Task<> drop_truncated_page(InodeId inode, uint64_t size);
   // Keep the result during a truncation, an allocation or a copy by `thread`. The kernel discards all other replies
   // with attributes until that call ends.
-  std::shared_ptr<void> record_resizing_request(InodeId inode, pid_t thread);
+  std::shared_ptr<void> record_resizing_request(InodeId inode, pid_t thread, bool is_truncation = false);
   // Returns the `shrink_count` for a write that has just arrived. The kernel raises no size for an asynchronous write
   // that was within the size at its submission, so the mount does if the size may have been lowered since.
   uint64_t get_shrink_count(InodeId inode) const;
@@ -80,6 +81,7 @@ class CachedSizes {
   // A request shows that its thread has applied such a reply.
   void record_request(pid_t thread);
   PageTruncations& get_page_truncations() { return page_truncations_; }
+  PageDiscards& get_page_discards() { return page_discards_; }
   // A write has succeeded, and the kernel believes that it ended at `end`. If it `may_append`, so may its next part.
   void record_write(InodeId inode, uint64_t end, bool may_append = false);
   // Call it before the reply to a failed write that ends at `end`. The kernel may not count the earlier parts of its
@@ -114,6 +116,7 @@ class CachedSizes {
     explicit File(uint64_t size) : min_size(size), max_size(size), append_offsets(size) {}
     void add_possible_size(uint64_t size);
     pid_t get_reading_thread(Range range) const;
+    void remove_finished_lowering_threads();
     bool is_resizing_thread_blocked() const { return resizing_thread != 0 && is_waiting_for_page(resizing_thread); }
     uint64_t get_size_upper_bound() const { return may_exceed_max_size ? UINT64_MAX : max_size; }
 
@@ -133,6 +136,7 @@ class CachedSizes {
     uint64_t shrink_count = 1;           // Grows with each reply that may lower the kernel's size.
     bool may_get_earlier_write = false;  // A write call from before the last of them may still send a request.
     uint32_t resizing_request_count = 0;
+    uint32_t truncation_request_count = 0;  // These resizing requests also block write-backs.
     pid_t resizing_thread = 0;   // Of the last such request, from its reply until another request locks the inode.
     pid_t shrinking_thread = 0;  // It may not have applied the smaller size in its reply to SETATTR yet.
     std::unordered_map<pid_t, Range> last_writes;  // By thread, from prepare_write_reply().
@@ -170,8 +174,11 @@ class CachedSizes {
   static Task<> wait_for_late_sizes(File& file);
   // Makes may_be_larger() true until the result is destroyed.
   static std::shared_ptr<void> record_pending_lowering(const std::shared_ptr<File>& file);
-  // Waits until no thread can zero the bytes below `data_end` in the pages of `range`, which are being read.
-  Task<Status> wait_for_zeroing_threads(InodeId inode, File& file, Range range, uint64_t data_end);
+  // Waits until no thread can zero the bytes below `data_end` in the pages of `range`, which are being read. If one
+  // waits for a page and those are writable, it fails, even for a page fault.
+  Task<Status> wait_for_zeroing_threads(InodeId inode, File& file, Range range, uint64_t data_end, bool is_writable);
+  // Empties `file.lowering_threads`.
+  static Task<> wait_for_lowering_threads(File& file);
   // For a read of the pages in `range` that blocks a thread which will change the size or zero one of them. Returns
   // kInterrupted if it belongs to a read or splice call. A page fault must be answered, because it would raise SIGBUS.
   Task<Status> interrupt_page_read(InodeId inode, const File& file, Range range);
@@ -190,6 +197,7 @@ class CachedSizes {
   std::unordered_map<pid_t, InodeId> replied_inodes_;  // By thread, from its unversioned reply until its next request.
   std::unordered_map<pid_t, InodeId> unprotected_replies_;  // The same, for all replies about files without a writer.
   PageTruncations page_truncations_;
+  PageDiscards page_discards_;
   TaskScope size_tasks_;
   TaskScope pruning_tasks_;
 };

@@ -43,7 +43,7 @@ std::shared_ptr<void> Truncations::begin_request(InodeId inode, pid_t thread) {
   std::shared_ptr<void> block = file_system_.block_writable_pages(inode);
   preparations_.erase({inode, thread});
   return std::make_shared<std::array<std::shared_ptr<void>, 2>>(
-      std::array{std::move(block), sizes_.record_resizing_request(inode, thread)});
+      std::array{std::move(block), sizes_.record_resizing_request(inode, thread, /*is_truncation=*/true)});
 }
 
 Task<Result<proto::Attributes>> Truncations::truncate(proto::SetAttributes::Request changes, Caller caller) {

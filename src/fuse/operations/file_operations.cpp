@@ -107,9 +107,9 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
                                          proto::Attributes* attributes) {
   const OpenFlags flags = convert_kernel_flags(file.flags, channel_);
   file.fh = handle;
-  // Streaming through the page cache costs a copy. But each mmap(2) of a file with direct_io drops all its pages, and
-  // before Linux 6.6 a shared one fails. So a file that has been mapped and not changed since is opened without it.
-  const bool prefers_page_cache = file_system_.has_read_only_pages(inode) || !channel_.can_map_direct_io_files();
+  // A read through the page cache can combine a page with the size of another version. But before Linux 6.6, a shared
+  // mapping fails with direct_io. Each other one drops all pages, which a program keeps: only execve(2) reads it.
+  const bool prefers_page_cache = flags.is_executed || !channel_.can_map_direct_io_files();
   file.direct_io = flags.is_writable || flags.is_direct || !prefers_page_cache;
   file.keep_cache = true;
   // The request may be cancelled, or the kernel may no longer wait for the reply.
@@ -118,7 +118,10 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
       closes_.spawn([this, handle]() -> Task<> { std::ignore = co_await file_system_.close(handle); });
   });
   std::shared_ptr<void> pending_writer;
-  if (flags.may_dirty_pages) pending_writer = co_await state_.sizes.wait_for_unprotected_replies(inode);
+  if (flags.may_dirty_pages) {
+    co_await state_.sizes.get_page_discards().wait_for_copy(inode);
+    pending_writer = co_await state_.sizes.wait_for_unprotected_replies(inode);
+  }
   co_await state_.sizes.update(inode);
   const pid_t thread_id = request.get_caller().pid;
   const uint32_t process_id = get_process_id(thread_id);  // The thread can exit after the reply.
@@ -353,19 +356,19 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
   }
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle,
                            co_await get_write_handle(target_inode, target.fh, /*is_append=*/false));
-  // A process can open and map the target at any time before the kernel has used the reply.
-  const auto may_get_store = [this, target_inode](uint64_t offset) {
-    return state_.pages.can_dirty_pages() && offset < state_.sizes.get_size(target_inode);
-  };
-  const RangeCopy copy{
-      source.fh, static_cast<uint64_t>(source_offset),    write_handle, static_cast<uint64_t>(target_offset),
-      length,    make_caller(request, state_, target.fh), may_get_store};
-  if (!should_copy_in_client(copy, state_.sizes.get_size(target_inode).value_or(0))) {
+  const RangeCopy copy{source.fh,    static_cast<uint64_t>(source_offset),
+                       write_handle, static_cast<uint64_t>(target_offset),
+                       length,       make_caller(request, state_, target.fh)};
+  // After the reply, the kernel discards each page that the copy overlaps, even a dirty one.
+  if (file_system_.may_get_stores(target_inode) ||
+      !should_copy_in_client(copy, state_.sizes.get_size(target_inode).value_or(0))) {
     co_return Status(ErrorCode::kUnsupported, "the kernel copies this range itself");
   }
+  const auto running_copy = state_.sizes.get_page_discards().begin_copy(target_inode, request.get_caller().pid);
+  // An open that could dirty pages waits for the copy.
+  const auto should_stop = [&] { return request.is_interrupted() || file_system_.may_get_stores(target_inode); };
   const FileWriteOptions options{.must_clear_set_id = request.get_caller().uid != 0};
-  const Result<uint64_t> copied_length =
-      co_await copy_in_client(file_system_, copy, options, [&request] { return request.is_interrupted(); });
+  const Result<uint64_t> copied_length = co_await copy_in_client(file_system_, copy, options, should_stop);
   co_await state_.sizes.increase_kernel_size(target_inode);  // A copy that fails may have extended the file too.
   DCFS_CO_RETURN_IF_ERROR(copied_length);
   if (*copied_length > 0) {
@@ -373,6 +376,7 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
                                               {copy.target_offset, copy.target_offset + *copied_length});
     state_.sizes.record_write(target_inode, copy.target_offset + *copied_length);
   }
+  state_.sizes.get_page_discards().record_reply(target_inode);
   fuse_reply_write(request.release(), *copied_length);
   co_return {};
 }
@@ -390,21 +394,29 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
   if (!(mode & FALLOC_FL_PUNCH_HOLE))
     DCFS_CO_RETURN_IF_ERROR(co_await check_allocation(file_system_, inode, offset, length));
   if (mode == FALLOC_FL_KEEP_SIZE) co_return {};
+  const auto inode_lock = state_.pages.record_locking_request(inode);
   const auto exclusive_request = state_.split_io_tracker.record_exclusive_request(inode, request.get_caller().pid);
   proto::SetAttributes::Request changes;
   changes.set_inode_id(inode);
   changes.set_clear_set_id_bits(request.get_caller().uid != 0);
   if (!(mode & FALLOC_FL_KEEP_SIZE)) changes.set_minimum_size(offset + length);
+  const Range hole{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + length)};
+  std::shared_ptr<client::LeasePin> pin;
   if (mode & kZeroingModes) {
-    changes.mutable_punch_hole()->set_begin(offset);
-    changes.mutable_punch_hole()->set_end(offset + length);
+    *changes.mutable_punch_hole() = hole.to_proto();
+    DCFS_CO_ASSIGN_OR_RETURN(pin, co_await file_system_.punch_hole(changes, make_caller(request, state_, file.fh)));
+  } else {
+    DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(changes, make_caller(request, state_, file.fh)));
   }
-  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(changes, make_caller(request, state_, file.fh)));
   // Otherwise the kernel would drop the pages beyond its size, even dirty ones.
   co_await state_.sizes.increase_kernel_size(inode);
   co_await state_.sizes.prepare_write_reply(inode, request.get_caller().pid,
                                             {changes.minimum_size(), changes.minimum_size()});
   state_.sizes.record_write(inode, changes.minimum_size());
+  if (!pin) co_return {};
+  // Without the pin, the kernel can have loaded pages with later bytes.
+  if (!pin->is_valid()) co_await file_system_.invalidate_pages(inode, hole.begin, hole.get_length());
+  state_.sizes.get_page_discards().record_punch_reply(inode, request.get_caller().pid, hole, std::move(pin));
   co_return {};
 }
 

@@ -13,14 +13,6 @@ constexpr uint64_t kPartSize = kMiB;
 Task<Result<uint64_t>> copy_part(FileSystem& file_system, RangeCopy copy, uint64_t offset, FileWriteOptions options) {
   DCFS_CO_ASSIGN_OR_RETURN(BufferChain chain, co_await file_system.read(copy.source, copy.source_offset + offset,
                                                                         std::min(kPartSize, copy.length - offset)));
-  // The source has shrunk since the kernel limited the length, and the page at its new end has other bytes of the
-  // target.
-  if (const uint64_t size = get_total_size(chain); size % getpagesize() != 0 && offset + size < copy.length &&
-                                                   copy.may_get_store(copy.target_offset + offset + size)) {
-    chain = slice_chain(chain, 0, align_down(size, getpagesize()));
-    if (offset + get_total_size(chain) == 0)
-      co_return Status(ErrorCode::kUnsupported, "the source ends inside its first page");
-  }
   // The slices would keep their whole fetches in memory, outside the limit for writes.
   Buffer data = Buffer::allocate(get_total_size(chain));
   copy_chain(std::exchange(chain, {}), data.get_span());
@@ -32,8 +24,7 @@ Task<Result<uint64_t>> copy_part(FileSystem& file_system, RangeCopy copy, uint64
 
 }  // namespace
 
-// After the reply, the kernel discards each page that the copy overlaps, so none may have other bytes of the file. A
-// copy of a few parts would lose more by its commit than it gains.
+// Each part must be whole blocks of both files. A copy of a few parts would lose more by its commit than it gains.
 bool should_copy_in_client(const RangeCopy& copy, uint64_t target_size) {
   const uint64_t page_size = getpagesize();
   return copy.source_offset % kBlockSize == 0 && copy.target_offset % page_size == 0 &&

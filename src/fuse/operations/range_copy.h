@@ -15,15 +15,13 @@ struct RangeCopy {
   uint64_t target_offset = 0;
   uint64_t length = 0;
   Caller caller;
-  // True if a mapping may store to the target at this offset.
-  std::function<bool(uint64_t)> may_get_store;
 };
 
 // False if `copy` is better left to that fallback. `target_size` is the size of its target.
 bool should_copy_in_client(const RangeCopy& copy, uint64_t target_size);
 
 // Returns the number of bytes copied, which are durable. It is short at the end of the source, on a full cluster, and
-// once `is_interrupted()`. Returns kUnsupported if the rest of the source is left to the fallback.
+// once `is_interrupted()`.
 Task<Result<uint64_t>> copy_in_client(FileSystem& file_system, RangeCopy copy, FileWriteOptions options,
                                       std::function<bool()> is_interrupted);
 

@@ -1,20 +1,54 @@
 """The kernel changes sizes and pages after a reply, when its thread next runs. Announcements can be late too."""
 
 import contextlib
+import errno
+import mmap
+import multiprocessing
 import os
 import random
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import pytest
-from harness import Cluster
-from system_calls import BLOCK_SIZE, open_descriptor, requires_root, run_in_children
-from test_cached_sizes import get_cached_size
+from harness import MIB, Cluster, wait_until
+from system_calls import (
+    BLOCK_SIZE,
+    FALLOC_FL_KEEP_SIZE,
+    FALLOC_FL_PUNCH_HOLE,
+    allocate_range,
+    in_each_kernel_mode,
+    open_descriptor,
+    requires_root,
+    run_in_children,
+)
+from test_cached_sizes import get_cached_size, read_with_sendfile
 from test_mapping_races import repeat_in_child
-from test_mappings import repeat_for
+from test_mappings import map_file, repeat_for
 from test_mount_restart import crash_and_restart
 
 pytestmark = requires_root
+
+PUNCH_MODE = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+FALLOC_FL_ZERO_RANGE = 0x10
+STORE_OFFSET = 3000
+
+
+@contextlib.contextmanager
+def create_late_executor():
+    """Returns an executor whose thread has the lowest priority, and shares its processor with a busy process."""
+
+    def lower_priority():
+        os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+        os.nice(19)
+
+    context = multiprocessing.get_context("fork")
+    with repeat_in_child(lambda: None), ProcessPoolExecutor(1, context, lower_priority) as executor:
+        yield executor
+
+
+def wait_for_byte(descriptor, offset, value, call):
+    while os.pread(descriptor, 1, offset) != value and not call.done():
+        time.sleep(0.001)
 
 
 def test_an_extension_is_visible_beside_attribute_changes_that_return_late(cluster, mounts):
@@ -68,3 +102,151 @@ def test_a_late_announcement_shows_no_lost_append(cluster, monkeypatch, call):
             assert min_size <= size.result() <= (third / name).stat().st_size
         with contextlib.suppress(OSError):
             os.close(writer)
+
+
+@pytest.mark.parametrize("mode", [PUNCH_MODE, FALLOC_FL_ZERO_RANGE], ids=["punch", "zero"])
+@pytest.mark.parametrize(("offset", "length"), [(100, 1000), (0, BLOCK_SIZE)], ids=["partial_page", "whole_page"])
+def test_a_punch_that_returns_late_erases_no_later_write_or_store(mounts, mode, offset, length):
+    first, second = mounts
+    (first / "file").write_bytes(bytes(2 * BLOCK_SIZE))
+    with (
+        map_file(first / "file") as (descriptor, mapping),
+        open_descriptor(second / "file", os.O_RDWR) as other,
+        create_late_executor() as executor,
+    ):
+        for _ in repeat_for(8):
+            os.pwrite(other, b"o" * BLOCK_SIZE, 0)
+            punch = executor.submit(allocate_range, descriptor, mode, offset, length)
+            wait_for_byte(other, offset, b"\0", punch)
+            os.pwrite(other, b"n" * STORE_OFFSET, 0)
+            mapping[STORE_OFFSET] = ord("s")
+            punch.result()
+            mapping.flush()
+            assert os.pread(other, STORE_OFFSET + 1, 0) == b"n" * STORE_OFFSET + b"s"
+
+
+@in_each_kernel_mode
+def test_a_punch_that_returns_late_hides_no_later_write(mounts):
+    first, second = mounts
+    (first / "file").write_bytes(bytes(2 * BLOCK_SIZE))
+    with (
+        open_descriptor(first / "file", os.O_WRONLY) as descriptor,
+        open_descriptor(first / "file", os.O_RDONLY) as reader,
+        mmap.mmap(reader, 0, prot=mmap.PROT_READ) as mapping,
+        open_descriptor(second / "file", os.O_RDWR) as other,
+        create_late_executor() as executor,
+    ):
+        for _ in repeat_for(8):
+            os.pwrite(other, b"o" * BLOCK_SIZE, 0)
+            punch = executor.submit(allocate_range, descriptor, PUNCH_MODE, 100, 1000)
+            wait_for_byte(other, 100, b"\0", punch)
+            os.pwrite(other, b"n" * BLOCK_SIZE, 0)
+            assert mapping[:BLOCK_SIZE] == b"n" * BLOCK_SIZE
+            punch.result()
+            assert mapping[:BLOCK_SIZE] == b"n" * BLOCK_SIZE
+
+
+def copy_whole_file(source_path, target_path):
+    with open_descriptor(source_path, os.O_RDONLY) as source, open_descriptor(target_path, os.O_WRONLY) as target:
+        while os.copy_file_range(source, target, 1024 * MIB) > 0:
+            pass
+
+
+@pytest.mark.parametrize("is_mapped_first", [True, False], ids=["mapped_before", "mapped_during"])
+def test_a_copy_discards_no_store_to_a_page_that_it_has_passed(mounts, is_mapped_first):
+    first, second = mounts
+    for name in ("source", "target"):
+        (first / name).write_bytes(b"c" * 16 * MIB)
+    with open_descriptor(second / "target", os.O_RDWR) as other, create_late_executor() as executor:
+        executor.submit(int).result()  # Its process must inherit no mapping.
+        for _ in repeat_for(4):
+            os.pwrite(other, b"o" * BLOCK_SIZE, 0)
+            with contextlib.ExitStack() as stack:
+                mapped_file = stack.enter_context(map_file(first / "target")) if is_mapped_first else None
+                copy = executor.submit(copy_whole_file, first / "source", first / "target")
+                wait_for_byte(other, 0, b"c", copy)
+                os.pwrite(other, b"n" * BLOCK_SIZE, 0)
+                _, mapping = mapped_file or stack.enter_context(map_file(first / "target"))
+                mapping[STORE_OFFSET] = ord("s")
+                copy.result()
+                mapping.flush()
+            assert os.pread(other, 2, STORE_OFFSET) == b"sn"
+
+
+@in_each_kernel_mode
+def test_a_truncation_that_waits_for_a_watcher_leaves_no_removed_page(cluster, mounts):
+    first, second = mounts
+    watcher = cluster.mount()
+    (second / "file").touch()
+    with (
+        open_descriptor(watcher / "file", os.O_RDONLY),
+        open_descriptor(first / "file", os.O_RDONLY) as reader,
+        ThreadPoolExecutor() as pool,
+    ):
+        (second / "file").write_bytes(b"o" * 16 * BLOCK_SIZE)  # It leaves the watcher no lease.
+        time.sleep(0.5)  # The writer's delayed release can cost the first pages their lease.
+        assert os.fstat(reader).st_size == len(read_with_sendfile(reader))  # A new modification time drops them too.
+        with cluster.pause_mount(watcher):
+            truncation = pool.submit(os.truncate, first / "file", 100)
+            wait_until(lambda: (second / "file").stat().st_size == 100)
+            reads = [pool.submit(read_with_sendfile, reader), pool.submit(os.pread, reader, MIB, 0)]
+            time.sleep(0.2)
+        truncation.result()
+        assert [read.result() for read in reads] == [b"o" * 100] * 2
+
+
+def test_a_read_of_a_file_that_was_mapped_has_the_size_of_its_version(mounts):
+    first, second = mounts
+    (second / "file").write_bytes(b"\1" * 16)
+    with open(first / "file", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        assert mapping[0] == 1
+        with (
+            open_descriptor(first / "file", os.O_RDONLY) as reader,
+            open_descriptor(second / "file", os.O_WRONLY) as writer,
+            ThreadPoolExecutor() as pool,
+        ):
+            writes = pool.submit(lambda: [os.pwrite(writer, bytes([value]) * 16 * value, 0) for value in range(2, 256)])
+            while not writes.done():
+                data = os.pread(reader, BLOCK_SIZE, 0)
+                assert data == data[:1] * 16 * data[0]
+            writes.result()
+
+
+def test_a_stat_that_returns_late_after_a_shrink_discards_no_store_and_zeroes_no_write(mounts):
+    first, second = mounts
+    min_size, size, store_offsets = 100, 3 * BLOCK_SIZE, (2000, 9000)
+
+    def shrink_write_and_store(name):
+        path = first / name
+        path.write_bytes(bytes(size))
+        with (
+            map_file(path) as (_, mapping),
+            open_descriptor(second / name, os.O_RDWR) as other,
+            open_descriptor("/dev/zero", os.O_RDONLY) as zeros,
+            open(os.memfd_create("copy"), "wb") as copy,
+            repeat_in_child(path.stat, niceness=19),
+            repeat_in_child(path.stat, niceness=10),
+            repeat_in_child(path.stat, niceness=5),
+            repeat_in_child(lambda: (load_first_byte(mapping, copy), time.sleep(0.0005))),
+        ):
+            for count in repeat_for(20):
+                expected = bytearray([count % 255 + 1]) * size
+                os.ftruncate(other, min_size)
+                os.pwrite(other, expected[min_size:], min_size)
+                for offset in store_offsets:
+                    expected[offset] = 0
+                    try:
+                        os.preadv(zeros, [memoryview(mapping)[offset : offset + 1]], 0)
+                    except OSError as error:
+                        assert error.errno == errno.EFAULT
+                        expected[offset] = expected[-1]
+                time.sleep(random.uniform(0, 0.02))
+                mapping.flush()
+                assert os.pread(other, size, min_size) == expected[min_size:]
+
+    def load_first_byte(mapping, copy):
+        with contextlib.suppress(OSError):
+            os.pwrite(copy.fileno(), memoryview(mapping)[:1], 0)
+
+    with repeat_in_child(lambda: None):
+        run_in_children(shrink_write_and_store, [[str(index)] for index in range(8)])

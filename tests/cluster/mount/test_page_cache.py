@@ -1,4 +1,4 @@
-"""Read-only descriptors of a file that has been mapped, which read through the kernel's page cache."""
+"""Read-only descriptors of a file that has been mapped. With readonly_mmap, they read through the page cache."""
 
 import concurrent.futures
 import contextlib
@@ -9,16 +9,21 @@ import resource
 import signal
 import time
 
-from harness import MIB, make_data
+from harness import MIB, Cluster, make_data
 from system_calls import BLOCK_SIZE, find_torn_block, in_each_kernel_mode, open_descriptor
+from test_cached_sizes import read_with_sendfile
+
+
+def count_faults_of_mapping(mapping):
+    initial_count = resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
+    assert mapping[:]
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_majflt - initial_count
 
 
 def count_major_faults(descriptor):
     """Reads the file through a new mapping."""
-    initial_count = resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
     with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping:
-        mapping.read()
-    return resource.getrusage(resource.RUSAGE_THREAD).ru_majflt - initial_count
+        return count_faults_of_mapping(mapping)
 
 
 @contextlib.contextmanager
@@ -26,7 +31,8 @@ def open_cached(path):
     # Compaction, or the writer's delayed release, can cost the first pages their lease.
     for _ in range(5):
         with open_descriptor(path, os.O_RDONLY) as descriptor:
-            if count_major_faults(descriptor) == 0:
+            # Without readonly_mmap, each mmap(2) drops the pages before it loads them.
+            if count_major_faults(descriptor) == 0 or "readonly_mmap" not in Cluster.common_mount_options:
                 yield descriptor
                 return
     raise AssertionError(f"every new mapping of {path} has read its pages again")
@@ -40,7 +46,7 @@ def test_pages_outlive_their_descriptors_but_no_change_of_the_file(mounts):
         (first / "file").write_bytes(data)
         os.utime(first / "file", ns=(0, 0))
         with open_cached(second / "file") as reader:
-            assert os.pread(reader, 2 * MIB, 0) == data
+            assert os.pread(reader, 2 * MIB, 0) == read_with_sendfile(reader) == data
 
 
 @in_each_kernel_mode

@@ -6,11 +6,12 @@ import mmap
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from harness import import_package, kill_processes, run_command
-from system_calls import expect_errno, in_each_kernel_mode, open_descriptor
+from system_calls import expect_errno, in_each_kernel_mode, open_descriptor, requires_root
 from test_cached_sizes import read_with_sendfile
 
 CAT, ECHO = (Path(shutil.which(name)) for name in ("cat", "echo"))
@@ -110,3 +111,31 @@ def test_pages_that_were_loaded_while_a_program_ran_accept_stores_after_its_exit
         mapping[:3] = b"new"
         mapping.flush()
     assert local.read_bytes() == b"new" + CAT.read_bytes()[3:]
+
+
+@requires_root
+@pytest.mark.parametrize("may_trace", [True, False], ids=["root", "untraced"])
+def test_loading_a_program_waits_for_no_timeout(cluster, may_trace):
+    if not may_trace:
+        cluster.drop_mount_capabilities("sys_ptrace")
+    mount = cluster.mount()
+
+    def measure_static_program(path):
+        shutil.copy("/sbin/ldconfig", path)
+        start_time = time.monotonic()
+        run_command(path, "--version")
+        return time.monotonic() - start_time
+
+    def measure_library(path):
+        """Like the dynamic loader, it reads the header and then maps the file."""
+        shutil.copy(CAT, path)
+        start_time = time.monotonic()
+        with open(path, "rb", buffering=0) as file:
+            header = file.read(832)
+            with mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+                assert mapping[:832] == header
+        return time.monotonic() - start_time
+
+    # The timeout is 2 s. Load can delay only some of the attempts.
+    for measure in (measure_static_program, measure_library):
+        assert any(measure(mount / f"{measure.__name__}-{index}") < 1.9 for index in range(3))

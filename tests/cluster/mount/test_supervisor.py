@@ -15,7 +15,7 @@ from harness import MIB, run_command, wait_until
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import BLOCK_SIZE, in_each_kernel_mode, open_descriptor, requires_root
 from test_mappings import is_loadable, map_file, write_synced
-from test_page_cache import count_major_faults, open_cached
+from test_page_cache import count_faults_of_mapping
 
 
 def load_byte(mapping, offset):
@@ -121,11 +121,12 @@ def test_the_mapping_of_a_mount_that_has_ended_shows_no_old_byte(cluster, mounts
 
 def test_a_running_mount_keeps_its_pages_for_longer_than_a_lease(mounts):
     (mounts[1] / "file").write_bytes(bytes(MIB))
-    with open_cached(mounts[0] / "file") as descriptor:
+    with open(mounts[0] / "file", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        assert count_faults_of_mapping(mapping) > 0
 
         def count_faults_after_lease_term():
             time.sleep(3.5)
-            return count_major_faults(descriptor)
+            return count_faults_of_mapping(mapping)
 
         # Load can delay the renewals in only some of the attempts.
         assert any(count_faults_after_lease_term() == 0 for _ in range(5))

@@ -32,6 +32,31 @@ Task<Result<Claim>> claim_for_writing(Leadership& leadership, InodeId inode_id, 
   co_return std::move(claim);
 }
 
+Task<Status> prepare_content_change(Leadership& leadership, InodeId inode_id, SessionId session_id) {
+  DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, inode_id, session_id));
+  co_await leadership.sessions.wait_for_page_invalidations(inode_id, session_id);
+  co_return Status();
+}
+
+// A mount delays its recalls during a punch, so that must not wait for the claims that wait for them. Under the write
+// lease of the whole file it needs no more than a commit does. Propose it without a further suspension.
+Task<Result<Claim>> claim_for_attribute_change(Leadership& leadership, const proto::SetAttributes::Request& request) {
+  const InodeId inode_id = request.inode_id();
+  const SessionId session_id = request.header().session_id();
+  const auto is_leased_punch = [&] {
+    return request.has_punch_hole() && leadership.write_leases.has_range_locked(session_id, inode_id, kWholeFile) &&
+           !leadership.claims.has_claim(inode_id, ClaimMode::kExclusive);
+  };
+  if (is_leased_punch()) {
+    DCFS_CO_RETURN_IF_ERROR(co_await prepare_content_change(leadership, inode_id, session_id));
+    if (is_leased_punch()) co_return leadership.claims.enqueue(inode_id, ClaimMode::kUpdate);
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(Claim claim, co_await claim_for_writing(leadership, inode_id, kWholeFile, session_id));
+  if (changes_contents(request))
+    DCFS_CO_RETURN_IF_ERROR(co_await prepare_content_change(leadership, inode_id, session_id));
+  co_return std::move(claim);
+}
+
 // A writer learns of a file's capabilities with its write lease.
 Task<Result<Claim>> claim_for_extended_attribute(Leadership& leadership,
                                                  const proto::SetExtendedAttribute::Request& request) {
@@ -145,19 +170,12 @@ Response<proto::SetAttributes> handle_request(Leadership& leadership, const prot
   auto response = make_changes_response<proto::SetAttributes>(
       co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
         DCFS_CO_RETURN_IF_ERROR(co_await check_size_quota(leadership, request));
-        DCFS_CO_ASSIGN_OR_RETURN(
-            const Claim claim,
-            co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, request.header().session_id()));
+        DCFS_CO_ASSIGN_OR_RETURN(const Claim claim, co_await claim_for_attribute_change(leadership, request));
         proto::ShardCommand command = make_command(request.header());
         *command.mutable_set_attributes() = request;
         command.mutable_set_attributes()->set_counts_as_truncation(request.has_punch_hole() &&
                                                                    leadership.has_feature(features::kCountedPunches));
-        if (changes_contents(request)) {
-          const SessionId session_id = request.header().session_id();
-          DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, request.inode_id(), session_id));
-          co_await leadership.sessions.wait_for_page_invalidations(request.inode_id(), session_id);
-          command.mutable_set_attributes()->set_clear_capabilities(true);
-        }
+        if (changes_contents(request)) command.mutable_set_attributes()->set_clear_capabilities(true);
         co_return co_await leadership.propose(std::move(command));
       }));
   if (response.is_ok()) response->set_is_size_watched(co_await is_size_watched(leadership, request));
