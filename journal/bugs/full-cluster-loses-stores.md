@@ -1,12 +1,15 @@
-# Stores to a mapping are lost on a full cluster (open)
+# Stores to a mapping were lost on a full cluster (L25)
 
 - **Found by** a fault tester (a model).
-- **Symptom.** The write-back gets no space. `msync`, `fsync` and `close` fail with `ENOSPC`, and the stores are gone.
+- **Symptom.** The write-back gets no space. `msync`, `fsync` and `close` fail with `ENOSPC`, and the stores are gone. No call fails if `close` precedes the stores.
 - **Cause.** Stripes are immutable, so an overwrite needs space. `fuse_page_mkwrite` sends no request, so a store cannot be refused, and `fuse_writepage_end` does not repeat
   a failed write-back (fs/fuse/file.c of Linux 6.12).
 - **Tried:** write-backs without credit, on the assumption that compaction returns the space of overwritten bytes. It does not below a third of dead bytes. On a full cluster of six servers,
   stores to a fifth of a written 64 MiB file kept 27 MB beyond the budget after 15 s. That is 6.9% of the raw capacity, taken from the reserve for rebuilds, and more than the 4 points
   after which drives refuse the writes that other clients have had accepted. Stores to holes would have no bound at all. The patch was dropped.
-- **Rejected** without a trial. Failing page faults on a full cluster: a READ does not tell a load from a store, so readers with an `O_RDWR` descriptor would get `SIGBUS`. Delaying the reply
-  until there is space: a recall waits for it, and then revokes the lease, which loses the stores too.
-- **Test.** `test_stores_to_written_pages_survive_on_a_full_cluster`, an expected failure.
+- **Fix.** The read of a page that can become dirty reserves its space, and fails without it (`StoreCredit`). A write-back that gets no new credit uses that reservation, and all writable pages are then dropped, so that
+  further stores fault. They are also dropped when the manager reports almost no unreserved space: idle credit would make other writers wait for 26 s and get `EIO`.
+- **Cost.** A READ does not tell a load from a store, so on a full cluster loads raise `SIGBUS` too while the file is open with `O_RDWR`. The first fault asks the manager for credit. After an upgrade, the earlier program's credit lapses only after 25 s.
+- **Remains.** The reservation ends at 1 GiB for each mount, because the kernel reports no eviction, and the loads of a large data set would otherwise hold all free space. The kernel's default limit for the dirty pages of a FUSE mount
+  is about 0.2% of the memory, so only a host with over about 500 GiB can exceed it. Pages that are read while the manager does not answer have no reservation.
+- **Test.** `test_full_cluster_stores.py`.

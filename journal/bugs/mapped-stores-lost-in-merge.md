@@ -8,6 +8,6 @@
 - **Fix.** A page that the kernel could dirty is cached under a write lease, and written back before that ends
   ([kernel-cache.md](../kernel-cache.md#pages)).
 - **Cost.** Eight mounts that only read a file mapped read-write take 29 to 36 random samples a second each, instead of over 20,000.
-- **Still open** [on a full cluster](full-cluster-loses-stores.md).
+- **Fixed later** [on a full cluster](full-cluster-loses-stores.md).
 - **Tests.** `test_counters_in_shared_pages_survive_truncations_appends_and_syncs_on_both_mounts`,
   `test_a_store_of_the_earlier_value_replaces_the_write_of_another_mount`, `test_a_store_keeps_the_append_of_another_mount`.

@@ -183,6 +183,22 @@ void CachedPages::start_invalidation_of_writable_pages() {
   for (const auto& [inode, file] : files_) start_invalidation(inode, kWholeFile, LeaseKind::kWrite);
 }
 
+Task<> CachedPages::invalidate_writable_pages() {
+  start_invalidation_of_writable_pages();
+  std::vector<InodeId> inodes;
+  for (const auto& [inode, file] : files_) {
+    if (!file.writable_pages.is_empty()) inodes.push_back(inode);
+  }
+  for (const InodeId inode : inodes) co_await wait_for_invalidations(inode);
+}
+
+uint64_t CachedPages::count_writable_bytes(uint64_t max_count) const {
+  uint64_t count = 0;
+  for (auto entry = files_.begin(); entry != files_.end() && count < max_count; ++entry)
+    count += entry->second.writable_pages.get_byte_count();
+  return std::min(count, max_count);
+}
+
 Task<> CachedPages::invalidate_accessible_pages() {
   start_invalidation_of_writable_pages();
   std::vector<InodeId> inodes;

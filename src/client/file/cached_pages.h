@@ -85,7 +85,10 @@ class CachedPages {
   Task<bool> wait_for_shard_invalidation(ShardId shard, TimePoint deadline);
   // Starts to drop the pages of all files that were read under a write lease.
   void start_invalidation_of_writable_pages();
-  // Drops those and all other pages of the open files.
+  Task<> invalidate_writable_pages();
+  // Returns the length of the writable pages of all files, or `max_count` if that is less.
+  uint64_t count_writable_bytes(uint64_t max_count) const;
+  // Drops the writable pages, and all other pages of the open files.
   Task<> invalidate_accessible_pages();
   // The write leases are lost: starts to drop their pages, which are no longer writable.
   void discard_writable_pages(InodeId inode);

@@ -57,16 +57,6 @@ Task<Result<bool>> adjust_kernel_size(OpenFile& file, const CachedPages::Read& r
   co_return !is_truncated() && (!needs_exact_size || !kernel.may_have_larger_size(file.inode));
 }
 
-// The kernel repeats no write-back, so an outage must not fail it. It then goes without space credit.
-Task<Result<WriteReservation>> reserve_for_write_back(OpenFile& file, uint64_t length) {
-  if (file.session.is_valid()) {
-    Result<WriteReservation> reservation = co_await file.context.scheduler.reserve(file.session, length);
-    const ErrorCode code = reservation.get_code();
-    if (code != ErrorCode::kIoError && code != ErrorCode::kWouldBlock) co_return reservation;
-  }
-  co_return co_await file.context.scheduler.reserve_memory(file.session, length);
-}
-
 }  // namespace
 
 // The range lock only ensures progress. If it times out, a conflicting operation outdates the attempt.
@@ -74,7 +64,12 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
                                             std::function<Task<Result<BufferChain>>(RangeLock*)> read_contents,
                                             MutationGuard guard) {
   CachedPages::Read read(file.pages, file.inode, range);
+  std::optional<StoreCredit::Increment> credit;
+  const auto lacks_credit = [&] { return !credit && file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages); };
   for (bool needs_write_lease = false;;) {
+    if (lacks_credit()) {
+      DCFS_CO_ASSIGN_OR_RETURN(credit, co_await file.store_credit.reserve_for_read(range.get_length()));
+    }
     RangeLock range_lock;
     DCFS_CO_ASSIGN_OR_RETURN(const LeaseKind lease,
                              co_await lease_and_lock_pages(file, range_lock, range, needs_write_lease));
@@ -103,7 +98,8 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
     DCFS_CO_ASSIGN_OR_RETURN(
         const bool is_size_ready,
         co_await adjust_kernel_size(file, read, range_lock, range, get_total_size(data), lease, truncation_count));
-    if (!is_size_ready || !read.try_finish()) continue;
+    if (!is_size_ready || lacks_credit() || !read.try_finish()) continue;
+    if (credit) file.store_credit.add_increment(*std::move(credit));
     file.last_page_read_time = get_time();
     co_return data;
   }
@@ -112,7 +108,7 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
 // A recall waits for this, so it waits for no lease or hold, and for the shard only if another client has run the file.
 // The commit fails if the lease was revoked.
 Task<Status> write_back_pages(OpenFile& file, uint64_t offset, Buffer data) {
-  Result<WriteReservation> reservation = co_await reserve_for_write_back(file, data.size());
+  Result<WriteReservation> reservation = co_await file.store_credit.reserve_for_write_back(file.session, data.size());
   if (reservation.is_ok() && file.leases.needs_execution_check()) {
     if (Status status = co_await file.leases.check_not_executed(timeouts::kSessionTerm); !status.is_ok())
       reservation = std::move(status);

@@ -9,9 +9,11 @@
 
 namespace dcfs::client {
 
-OpenFile::OpenFile(WriteContext write_context, CachedPages& cached_pages, UnseenLosses& losses, InodeId inode_id)
+OpenFile::OpenFile(WriteContext write_context, CachedPages& cached_pages, StoreCredit& credit, UnseenLosses& losses,
+                   InodeId inode_id)
     : context(write_context),
       pages(cached_pages),
+      store_credit(credit),
       unseen_losses(losses),
       inode(inode_id),
       session(context.sessions.get_session(inode)),

@@ -7,6 +7,7 @@
 #include "client/file/handle_list.h"
 #include "client/file/range_locks.h"
 #include "client/file/size_watch.h"
+#include "client/file/store_credit.h"
 #include "client/read/read_ahead.h"
 #include "client/write/write_leases.h"
 #include "client/write/write_pipeline.h"
@@ -24,7 +25,8 @@ using UnseenLosses = std::map<InodeId, UnseenLoss>;
 // file_pages, file_attributes and file_leases. They keep two invariants: data enters `pipeline` only under a valid
 // write lease, and no lease is released before its data is committed.
 struct OpenFile {
-  OpenFile(WriteContext write_context, CachedPages& cached_pages, UnseenLosses& losses, InodeId inode_id);
+  OpenFile(WriteContext write_context, CachedPages& cached_pages, StoreCredit& credit, UnseenLosses& losses,
+           InodeId inode_id);
   ~OpenFile();
 
   Task<Semaphore::Permit> lock_shared() { return mutex.acquire(); }
@@ -55,6 +57,7 @@ struct OpenFile {
 
   const WriteContext context;
   CachedPages& pages;
+  StoreCredit& store_credit;
   UnseenLosses& unseen_losses;
   const InodeId inode;
   ShardSession& session;

@@ -39,6 +39,7 @@ void fail_handles_after_lock_loss(OpenFile& file) {
 void OpenFileTable::set_kernel_cache(KernelCache* kernel) {
   size_tasks_.cancel();
   pages_.set_kernel(kernel);
+  store_credit_.release_excess();
 }
 
 Task<Result<proto::Attributes>> OpenFileTable::lookup(InodeId directory, std::string name, RemoteWrites remote_writes) {
@@ -402,7 +403,7 @@ std::shared_ptr<OpenFile> OpenFileTable::find_file(InodeId inode) const {
 
 std::shared_ptr<OpenFile> OpenFileTable::get_file(InodeId inode) {
   if (std::shared_ptr<OpenFile> file = find_file(inode)) return file;
-  std::shared_ptr<OpenFile> file(new OpenFile(context_, pages_, unseen_losses_, inode),
+  std::shared_ptr<OpenFile> file(new OpenFile(context_, pages_, store_credit_, unseen_losses_, inode),
                                  [this](const OpenFile* unused_file) {
                                    files_.erase(unused_file->inode);
                                    pages_.set_open(unused_file->inode, false);

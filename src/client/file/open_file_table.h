@@ -13,7 +13,8 @@ namespace dcfs::client {
 // The handles of one client. A file stays here while it has a handle, a running operation or uncommitted writes.
 class OpenFileTable {
  public:
-  explicit OpenFileTable(WriteContext context) : context_(context), pages_(context.sessions) {}
+  explicit OpenFileTable(WriteContext context)
+      : context_(context), pages_(context.sessions), store_credit_(context.scheduler, pages_) {}
 
   void set_kernel_cache(KernelCache* kernel);
   bool has_kernel_cache() const { return pages_.get_kernel() != nullptr; }
@@ -83,6 +84,7 @@ class OpenFileTable {
 
   const WriteContext context_;
   CachedPages pages_;
+  StoreCredit store_credit_;
   UnseenLosses unseen_losses_;
   std::map<InodeId, std::weak_ptr<OpenFile>> files_;
   std::map<FileHandle, std::shared_ptr<Handle>> handles_;

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <utility>
 
 #include "client/stripe/drive_monitor.h"
 #include "client/stripe/writable_groups.h"
@@ -26,6 +27,8 @@ class SpaceCredit {
   void resize_reservation(uint64_t old_raw_bytes, uint64_t new_raw_bytes);
   // Ends a reservation, after the data was discarded, or stored in stripes of `stored_raw_bytes`.
   void release(uint64_t raw_bytes, uint64_t stored_raw_bytes);
+  // True if the manager has last reported almost no unreserved space, so that other writers may be waiting for credit.
+  bool is_space_exhausted() const { return std::cmp_less(max_spare_bytes_, kMiB); }
   // Returns the spare credit, for a client that is about to exit. If the manager does not answer soon, it lapses.
   Task<> return_spare_credit();
 

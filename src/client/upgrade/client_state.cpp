@@ -58,6 +58,7 @@ class StateSerializer : public StateArchive<StateSerializer> {
   void start_tasks() const {
     for (auto& [shard, session] : tables_.sessions.sessions_) session.last_recall_.set_term(session.term_);
     OpenFileTable& files = tables_.files;
+    files.store_credit_.start_recovery();
     CachedPages& pages = files.pages_;
     for (auto& [inode, file] : pages.files_) {
       for (const RangeSet& ranges : file.pages) record_cached_pages(inode, ranges, file.writable_pages);

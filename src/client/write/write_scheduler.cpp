@@ -109,11 +109,12 @@ WriteScheduler::WriteScheduler(StripeWriter& writer, SpaceCredit& credit, Stripe
   tasks_.spawn(seal_old_data());
 }
 
-Task<Result<WriteReservation>> WriteScheduler::reserve(const ShardSession& session, uint64_t bytes) {
+Task<Result<WriteReservation>> WriteScheduler::reserve(const ShardSession& session, uint64_t bytes,
+                                                       TimePoint space_deadline) {
   WriteReservation reservation;
   consume_expected_writes(bytes);
   DCFS_CO_RETURN_IF_ERROR(co_await try_admit(session, bytes, get_time(), reservation));
-  DCFS_CO_RETURN_IF_ERROR(co_await reserve_space(bytes, TimePoint::max(), reservation));
+  DCFS_CO_RETURN_IF_ERROR(co_await reserve_space(bytes, space_deadline, reservation));
   co_return reservation;
 }
 

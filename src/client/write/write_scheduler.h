@@ -83,8 +83,10 @@ class WriteScheduler {
   // memory limit is admitted once only expired sessions have buffered data.
   Task<Status> admit(ShardSession& session, uint64_t bytes, WriteReservation& reservation);
   Task<Status> reserve_space(uint64_t bytes, TimePoint deadline, WriteReservation& reservation);
+  bool is_space_exhausted() const { return credit_.is_space_exhausted(); }
   // Both steps, but returns kWouldBlock instead of waiting for `session`.
-  Task<Result<WriteReservation>> reserve(const ShardSession& session, uint64_t bytes);
+  Task<Result<WriteReservation>> reserve(const ShardSession& session, uint64_t bytes,
+                                         TimePoint space_deadline = TimePoint::max());
   // Like admit(), beyond the limit.
   Status admit_at_once(const ShardSession& session, uint64_t bytes, WriteReservation& reservation);
   // Like admit(), for a writer whose range lock other writers may be waiting for. It waits only for sealed data.

@@ -17,9 +17,8 @@ from system_calls import (
 )
 from test_limits import create_slow_cluster, run_writers
 from test_mapping_races import requires_x86_64
-from test_mappings import map_file
 from test_metadata_recovery import back_up
-from test_space import fill, get_used_bytes
+from test_space import get_used_bytes
 
 
 def read_mapping(mapping):
@@ -72,25 +71,6 @@ def test_an_asynchronous_read_on_a_paused_mount_sees_an_extension(cluster, mount
 
         with expect_known_failure():
             assert call_after_write_during_pause(cluster, second, first / "file", b"old new", read_extension) == 4
-
-
-@mark_known_issue("on a full cluster, stores to a mapping are lost at their write-back")
-def test_stores_to_written_pages_survive_on_a_full_cluster(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create(servers=6, drive_size="64MiB")
-    mount, size = cluster.mount(), 8 * MIB
-    (mount / "file").write_bytes(b"o" * size)
-    fill([mount], "large", 10 * MIB)
-    stored_size = 0
-    with (
-        contextlib.suppress(OSError),
-        map_file(mount / "file") as (_, mapping),
-        open("/dev/zero", "rb", buffering=0) as zeros,
-    ):
-        stored_size = zeros.readinto(mapping)  # A page fault that fails gives EFAULT here, not SIGBUS.
-        mapping.flush()
-    with expect_known_failure():
-        assert (cluster.mount() / "file").read_bytes().count(0) == stored_size
 
 
 @mark_known_issue("in an outage, calls in one directory fail one after another, the last of eight after over 30 s")

@@ -195,7 +195,7 @@ def test_a_truncation_that_waits_for_a_watcher_leaves_no_removed_page(cluster, m
         assert [read.result() for read in reads] == [b"o" * 100] * 2
 
 
-def test_a_read_of_a_file_that_was_mapped_has_the_size_of_its_version(mounts):
+def check_reads_beside_extending_overwrites(mounts, result_context=contextlib.nullcontext):
     first, second = mounts
     (second / "file").write_bytes(b"\1" * 16)
     with open(first / "file", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
@@ -208,8 +208,25 @@ def test_a_read_of_a_file_that_was_mapped_has_the_size_of_its_version(mounts):
             writes = pool.submit(lambda: [os.pwrite(writer, bytes([value]) * 16 * value, 0) for value in range(2, 256)])
             while not writes.done():
                 data = os.pread(reader, BLOCK_SIZE, 0)
-                assert data == data[:1] * 16 * data[0]
+                with result_context():
+                    assert data == data[:1] * 16 * data[0]
             writes.result()
+
+
+def test_a_read_of_a_file_that_was_mapped_has_the_size_of_its_version(mounts):
+    check_reads_beside_extending_overwrites(mounts)
+
+
+def test_the_block_count_covers_each_append_of_another_mount(mounts):
+    first, second = mounts
+    with (
+        open_descriptor(second / "file", os.O_CREAT | os.O_WRONLY | os.O_APPEND) as writer,
+        open_descriptor(first / "file", os.O_RDONLY) as reader,
+        repeat_in_child(lambda: (os.write(writer, b"r" * 20_000), time.sleep(random.uniform(0, 0.002)))),
+    ):
+        for _ in repeat_for(4):
+            status = os.fstat(reader)
+            assert status.st_blocks * 512 >= status.st_size
 
 
 def test_a_stat_that_returns_late_after_a_shrink_discards_no_store_and_zeroes_no_write(mounts):

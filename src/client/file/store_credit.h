@@ -1,0 +1,46 @@
+#pragma once
+
+#include "client/file/cached_pages.h"
+#include "client/write/write_scheduler.h"
+
+namespace dcfs::client {
+
+// Reserves cluster space for the stores to a mount's writable pages.
+//
+// The kernel reports no store and repeats no write-back, so only the read of a page can be refused. A write-back takes
+// new credit while there is some, because its page can get further stores. Otherwise it uses this reservation, and all
+// writable pages are dropped. So they are when other writers lack space.
+class StoreCredit {
+ public:
+  StoreCredit(WriteScheduler& scheduler, CachedPages& pages) : scheduler_(scheduler), pages_(pages) {}
+
+  // The reservation for pages that are about to be read.
+  struct Increment {
+    WriteReservation reservation;
+    uint64_t length = 0;
+  };
+
+  // Fails with kNoSpace on a full cluster. The result is empty at the limit, and while the manager does not answer.
+  Task<Result<Increment>> reserve_for_read(uint64_t length);
+  // Call it once those pages count as writable.
+  void add_increment(Increment increment);
+  Task<Result<WriteReservation>> reserve_for_write_back(const ShardSession& session, uint64_t length);
+  // Starts to reserve space for the writable pages of an earlier program of the mount.
+  void start_recovery();
+  // Returns the space for the pages that have been dropped. That also happens periodically.
+  void release_excess();
+
+ private:
+  void start_draining();
+  Task<> release_excess_periodically();
+
+  WriteScheduler& scheduler_;
+  CachedPages& pages_;
+  WriteReservation reservation_;
+  uint64_t reserved_length_ = 0;
+  bool is_draining_ = false;  // Space has run out, and no page has been read since.
+  bool is_timer_running_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace dcfs::client

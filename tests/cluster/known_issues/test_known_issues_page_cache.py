@@ -1,0 +1,34 @@
+"""Open bugs in the kernel's page cache of a mount."""
+
+import os
+import time
+
+import pytest
+from known_issue import expect_known_failure, mark_known_issue
+from system_calls import BLOCK_SIZE, allocate_range, requires_root
+from test_late_replies import PUNCH_MODE, check_reads_beside_extending_overwrites, create_late_executor
+from test_mappings import map_file, repeat_for
+
+pytestmark = requires_root
+
+
+@pytest.mark.parametrize("common_mount_options", [("readonly_mmap",)], ids=["readonly_mmap"], indirect=True)
+@mark_known_issue("a read through the page cache cuts a newer page at the size from its start", is_race=True)
+def test_a_cached_read_has_the_size_of_its_version(mounts):
+    check_reads_beside_extending_overwrites(mounts, result_context=expect_known_failure)
+
+
+@mark_known_issue("a punch discards a store into its hole that precedes its return", is_race=True)
+def test_a_punch_discards_no_store_that_follows_a_load_of_its_hole(cluster):
+    path = cluster.mount() / "file"
+    path.write_bytes(bytes(BLOCK_SIZE))
+    with map_file(path) as (descriptor, mapping), create_late_executor() as executor:
+        for _ in repeat_for(5):
+            os.pwrite(descriptor, b"o", 0)
+            punch = executor.submit(allocate_range, descriptor, PUNCH_MODE, 0, BLOCK_SIZE)
+            while mapping[0] != 0 and not punch.done():
+                time.sleep(0.001)
+            mapping[0] = 1
+            punch.result()
+            with expect_known_failure():
+                assert mapping[0] == 1

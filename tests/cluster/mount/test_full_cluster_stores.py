@@ -1,0 +1,72 @@
+"""On a full cluster, a store to a mapping either survives or faults."""
+
+import contextlib
+import errno
+import os
+
+import pytest
+from harness import MIB
+from test_mappings import map_file
+from test_mount_upgrade import upgrade_mount
+from test_space import fill
+
+
+@pytest.fixture
+def small_cluster(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=6, drive_size="64MiB")
+    return cluster
+
+
+def store_bytes(mapping):
+    """Returns the number of stored bytes. A page fault that fails gives EFAULT or a short count here, not SIGBUS."""
+    with open(os.memfd_create("source"), "w+b", buffering=0) as source:
+        source.write(b"s" * MIB)
+        for offset in range(0, len(mapping), MIB):
+            try:
+                length = os.preadv(source.fileno(), [memoryview(mapping)[offset : offset + MIB]], 0)
+            except OSError as error:
+                assert error.errno == errno.EFAULT
+                length = 0
+            if length < MIB:
+                return offset + length
+    return len(mapping)
+
+
+@pytest.mark.parametrize("has_earlier_stores", [False, True])
+def test_stores_to_written_pages_survive_on_a_full_cluster(small_cluster, has_earlier_stores):
+    mount, other, size = small_cluster.mount(), small_cluster.mount(), 8 * MIB
+    earlier_size = size // 2 if has_earlier_stores else 0
+    (mount / "file").write_bytes(b"o" * size)
+    with map_file(mount / "file") as (_, mapping):
+        mapping[:earlier_size] = b"s" * earlier_size
+        fill([other], "large", 10 * MIB)
+        stored_size = store_bytes(mapping)
+        mapping.flush()
+    assert (other / "file").read_bytes().count(b"s") == max(earlier_size, stored_size)
+
+
+def test_stores_to_pages_from_before_an_upgrade_survive_on_a_full_cluster(small_cluster):
+    mount, other, size = small_cluster.mount(), small_cluster.mount(), 2 * MIB
+    (mount / "file").write_bytes(b"o" * size)
+    with map_file(mount / "file") as (_, mapping):
+        assert mapping[:] == b"o" * size
+        upgrade_mount(mount)
+        # The credit of the earlier program lapses only after 25 s, and delays the refusal until then.
+        with contextlib.suppress(OSError), open(other / "large", "wb", buffering=0) as file:
+            while True:
+                file.write(bytes(MIB))
+        stored_size = store_bytes(mapping)
+        mapping.flush()
+    assert (other / "file").read_bytes().count(b"s") == stored_size
+
+
+def test_stores_that_fill_the_cluster_survive(small_cluster):
+    mount, size = small_cluster.mount(), 512 * MIB
+    (mount / "file").touch()
+    os.truncate(mount / "file", size)
+    with map_file(mount / "file") as (_, mapping):
+        stored_size = store_bytes(mapping)
+        mapping.flush()
+    assert 64 * MIB < stored_size < size
+    assert (small_cluster.mount() / "file").read_bytes().count(b"s") == stored_size
