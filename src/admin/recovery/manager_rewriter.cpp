@@ -4,6 +4,7 @@
 
 #include "cluster/generation.h"
 #include "cluster/racks.h"
+#include "manager/membership/mode_rules.h"
 #include "manager/rebuild/task_rules.h"
 
 namespace dcfs::recovery {
@@ -110,10 +111,12 @@ class ManagerRewriter {
       record.set_epoch(first_epoch_);
       proto::ServerState& state = *result_.change.add_servers();
       state.set_id(id);
-      // Otherwise a rolling restart would end the operator's maintenance.
+      // Otherwise a rolling restart would end the operator's maintenance. A map does not say who began one.
       const manager::ManagerState::Server* known = sources_.state.find_server(id);
-      state.set_is_in_manual_maintenance(record.mode() == proto::MAINTENANCE && known != nullptr &&
-                                         known->state.is_in_manual_maintenance());
+      const bool is_rolling_restart =
+          known != nullptr && known->record->mode() == proto::MAINTENANCE && !known->state.is_in_manual_maintenance();
+      state.set_is_in_manual_maintenance(record.mode() == proto::MAINTENANCE && !is_rolling_restart &&
+                                         level.has_feature(features::kManualMaintenance));
       *get_delta().add_servers() = std::move(record);
     }
   }

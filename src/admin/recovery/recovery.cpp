@@ -85,6 +85,11 @@ class Recovery {
     for (const auto& [id, group] : lost_groups_) {
       options_.report(fmt::format("Recovering {} {}.", describe_raft_group(id), group.source.description));
     }
+    if (backup_ == nullptr && !lost_groups_.empty()) {
+      options_.report(
+          "A replica can be older than the latest backup. If there is one, `dcfs metadata restore` takes the newer of "
+          "the two.");
+    }
     if (is_manager_lost()) std::ranges::for_each(protection_.messages, options_.report);
     if (fixes_shard_count()) {
       options_.report(
@@ -221,6 +226,11 @@ class Recovery {
       survey_.drop_other_addresses();
     } else {
       DCFS_CO_RETURN_IF_ERROR(survey_.get_id_conflict());
+    }
+    for (const auto& [id, group] : lost_groups_) {
+      if (id == kManagerRaftGroup || group.source.kind != StateSource::Kind::kSurvivor) continue;
+      if (backup_ == nullptr && !options_.accepts_former_member)
+        DCFS_CO_RETURN_IF_ERROR(check_survivor_is_member(survey_, get_map(), id));
     }
     protection_ = is_manager_lost() ? plan_protection(get_map(), survey_.get_servers(), drives_)
                                     : ProtectionPlan{.settings = get_map().get_settings()};

@@ -20,8 +20,9 @@ struct RecoveryOptions {
   RecoveryTarget target = RecoveryTarget::kSameCluster;  // A copy requires `backup_path`.
   bool trusts_backup = false;                            // Restores although drives have pieces of another lineage.
   bool is_dry_run = false;                               // Only reports the plan.
-  bool discards_lost_shards = false;  // Bootstraps a shard empty if it has neither a replica nor a backup.
-  bool is_forced = false;             // The operator states that the silent servers do not run behind a partition.
+  bool discards_lost_shards = false;   // Bootstraps a shard empty if it has neither a replica nor a backup.
+  bool is_forced = false;              // The operator states that the silent servers do not run behind a partition.
+  bool accepts_former_member = false;  // Without a backup, a replica that has left its shard may be the source.
   Reporter report;
 };
 

@@ -65,6 +65,20 @@ Result<StateSource> choose_source(const ClusterSurvey& survey, const BackupReade
       raft_group == kManagerRaftGroup ? "" : ". If there is no backup, --discard-lost-shards gives up its files");
 }
 
+Status check_survivor_is_member(const ClusterSurvey& survey, const ClusterMap& map, RaftGroupId raft_group) {
+  const proto::RaftGroupRecord* record = map.get_raft_groups().find(raft_group);
+  const ClusterSurvey::Replica best = survey.list_replicas(raft_group).front();
+  // The map can lack a generation that an interrupted recovery has started.
+  if (record == nullptr || get_first_term(best.state->last_entry().term()) > record->generation().first_term() ||
+      std::ranges::count(record->members(), best.state->status().replica_id(), &proto::RaftMember::replica_id) > 0)
+    return {};
+  return make_error(ErrorCode::kNotFound,
+                    "the most advanced replica of {} is on server {}, which is no longer a member, so it lacks all "
+                    "changes since it left. Start a member's server, or run `dcfs metadata restore`, which takes the "
+                    "newer of that replica and the backup. Without a backup, pass --accept-former-member",
+                    describe_raft_group(raft_group), best.server->id());
+}
+
 // Only a rollback of a quorum makes a group lose a committed entry, and the next election then leaves a term gap.
 bool lacks_backup_position(const ClusterSurvey& survey, RaftGroupId raft_group, const proto::LogPosition& position) {
   const proto::GetRaftStatus::Response* leader = survey.find_leader(raft_group);

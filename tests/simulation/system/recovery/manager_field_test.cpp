@@ -117,6 +117,10 @@ TEST(ManagerFieldTest, TheRewriterFollowsTheDecisions) {
     fill_scalar_fields(*message);
   }
   source.mutable_cluster()->set_format_version(kMaxFeatureLevel.number);
+  proto::SettingRecord& level = *map.add_settings();
+  level.set_key(std::string(kFeatureLevelKey));
+  level.set_value(std::to_string(kMaxFeatureLevel.number));
+  level.set_epoch(1);
   map.mutable_groups(0)->clear_is_retired();
   map.mutable_groups(0)->add_drive_ids(1);
   source.mutable_groups(0)->add_complete_epochs(1);
@@ -137,6 +141,11 @@ TEST(ManagerFieldTest, TheRewriterFollowsTheDecisions) {
     expect_decisions(map.drives(0), result.map().drives(0));
     expect_decisions(map.groups(0), result.map().groups(0));
     expect_decisions(map.credentials(0), result.map().credentials(0));
+
+    // A map does not say who began a maintenance.
+    const manager::ManagerState empty_state{MemoryStore()};
+    const auto from_map = recovery::rewrite_manager_state({empty_state, state.get_map(), {}, {}}, kTermsPerGeneration);
+    EXPECT_TRUE(from_map->change.servers(0).is_in_manual_maintenance());
   });
 }
 

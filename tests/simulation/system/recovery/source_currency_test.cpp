@@ -163,6 +163,32 @@ TEST(RolledBackQuorumTest, AHolderThatReturnsAfterItsReplacementIsKeptAndReporte
   EXPECT_NE(fixture.get_status().health(), proto::GetClusterStatus::HEALTHY);
 }
 
+// The parameter tells whether the operator has a backup.
+class FormerMemberTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Backup, FormerMemberTest, testing::Bool());
+
+TEST_P(FormerMemberTest, IsTheSourceOnlyWithTheOption) {
+  RecoveryFixture fixture(make_options(12));
+  fixture.write_file("/old", 100);
+  const Tree old_tree = fixture.expected;
+  const ServerId former_id = fixture.list_voters(kShardGroup).back();
+  fixture.crash_servers({former_id});
+  fixture.run_for(1min);
+  fixture.write_file("/new", 100);
+  ASSERT_OK(fixture.back_up());
+  fixture.erase_replicas(kShardGroup);
+  fixture.start_servers({former_id});
+  recovery::RecoveryOptions options = fixture.make_options(false);
+  for (const bool is_dry_run : {true, false}) {
+    options.is_dry_run = is_dry_run;
+    ASSERT_THAT(fixture.run_recovery(options).get_message(), HasSubstr("no longer a member"));
+  }
+  options.accepts_former_member = true;
+  ASSERT_OK(GetParam() ? fixture.restore() : fixture.run_recovery(options));
+  EXPECT_THAT(list_differences(fixture.read_tree(), GetParam() ? fixture.expected : old_tree), IsEmpty());
+}
+
 TEST(UncheckedBackupTest, ReplacesNeitherTheFileNorThePinsOfThePreviousOne) {
   RecoveryFixture fixture(make_options(12));
   ASSERT_OK(fixture.back_up());
