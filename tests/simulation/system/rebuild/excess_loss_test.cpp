@@ -45,6 +45,15 @@ TEST_F(ExcessLossTest, CountsLostStripesRebuildsTheOthersAndIsHealthyOnceTheyAre
 
   remove_files(lost_files);
   EXPECT_TRUE(cluster.wait_until_healthy(30s));
+
+  // Three silent servers may run a later generation, so the replaced stripes stay until one of them is removed.
+  EXPECT_NE(get_status().deletion_suspension(), "");
+  proto::SetServiceMode::Request request;
+  request.set_server_id(victims.back());
+  request.set_mode(proto::REMOVED);
+  request.set_force(true);
+  ASSERT_TRUE(call_manager<proto::SetServiceMode>(request).is_ok());
+  run_for(30s);
   EXPECT_EQ(get_status().stripe_count(), kFileCount - lost_files.size());
 }
 
