@@ -284,7 +284,9 @@ void Channel::amend_reply(ReplyKind kind, iovec reply) const {
     init.max_pages = max_page_count_;
     init.flags |= FUSE_MAX_PAGES | FUSE_INIT_EXT;
     if (can_map_direct_io_files_) init.flags2 |= kAllowSharedMmapFlag;
-  } else if (kind == ReplyKind::kOpen) {
+  } else if (kind == ReplyKind::kOpen && !can_map_direct_io_files_) {
+    // A shared mmap(2) with direct_io waits for parallel writes, and holds the lock of its address space meanwhile. A
+    // write of the same process needs that lock to pin its buffer, and so does the mount to inspect it.
     // The replies to OPEN and CREATE both end with a fuse_open_out.
     auto* end = reinterpret_cast<fuse_open_out*>(static_cast<char*>(reply.iov_base) + reply.iov_len);
     end[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;

@@ -366,3 +366,31 @@ def test_an_asynchronous_append_that_stalls_for_seconds_fails_instead_of_interle
             os.write(second, b"x")
         assert call.result() < buffer.size
     assert (mounts[1] / "log").read_bytes().endswith(b"nx")
+
+
+def test_a_mapping_by_another_thread_blocks_no_unaligned_write(paths):
+    def map_repeatedly():
+        """Unlike the mmap module, ctypes releases the interpreter's lock."""
+        mmap_function = ctypes.CDLL(None).mmap
+        mmap_function.restype, length = ctypes.c_void_p, ctypes.c_size_t(BLOCK_SIZE)
+        for _ in range(200):
+            with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
+                address = mmap_function(None, length, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+                assert LIBC.munmap(ctypes.c_void_p(address), length) == 0
+            time.sleep(0.002)
+
+    def write_repeatedly():
+        data = b"n" * (FILE_SIZE - OFFSET)
+        with open_descriptor(paths[0], os.O_WRONLY) as descriptor, concurrent.futures.ThreadPoolExecutor() as pool:
+            mappings = pool.submit(map_repeatedly)
+            while not mappings.done():
+                assert os.pwrite(descriptor, data, OFFSET) == len(data)
+                time.sleep(0.05)
+            mappings.result()
+
+    process = multiprocessing.get_context("fork").Process(target=write_repeatedly)
+    process.start()
+    process.join(60)
+    exit_code = process.exitcode
+    process.kill()
+    assert exit_code == 0
