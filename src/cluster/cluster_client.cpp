@@ -5,10 +5,12 @@
 
 #include "cluster/generation.h"
 #include "cluster/group_loader.h"
+#include "cluster/racks.h"
 #include "cluster/relay_client.h"
 #include "cluster/seed_search.h"
 #include "common/scope_exit.h"
 #include "common/timeouts.h"
+#include "common/transient_error.h"
 #include "proto/rpc.pb.h"
 #include "runtime/async/watchdog.h"
 #include "runtime/rpc/peer_health.h"
@@ -36,11 +38,6 @@ constexpr uint64_t kInitialMapServerCount = 3;
 constexpr uint64_t kMapServerStride = 2'654'435'761;
 // Bounds the deltas that the manager sends to all servers together at 10,000 per second.
 constexpr Duration kMapIntervalPerServer = 100us;
-
-bool is_retryable(ErrorCode code) {
-  return code == ErrorCode::kNotLeader || code == ErrorCode::kUnreachable || code == ErrorCode::kUnavailable ||
-         code == ErrorCode::kTimeout;
-}
 
 // A server of another cluster or version may have taken the leader's address. Its rejection of the connection has the
 // same codes as a handler's answer, but a ping fails with it too.
@@ -130,10 +127,15 @@ TimePoint ClusterClient::get_last_election_wait_time() const {
 void ClusterClient::update_relay(const Address& map_server) {
   if (estimated_client_count_ == 0) return;
   if (!relay_) {
-    relay_ = std::make_unique<RelayClient>(endpoint_, map_, [this] {
+    const auto choose_server = [this] {
       verify_map_source();
       return choose_map_server();
-    });
+    };
+    const auto follow_relay = [this](const Address& relay) {
+      faster_map_server_ = relay;
+      verify_map_source();
+    };
+    relay_ = std::make_unique<RelayClient>(endpoint_, map_, choose_server, follow_relay, map_server_offset_);
   }
   relay_->observe_map_server(map_server, estimated_client_count_);
 }
@@ -162,17 +164,22 @@ Task<Status> ClusterClient::retry_at_leader(RaftGroupId raft_group, const Attemp
   for (Duration delay = kFirstRetryDelay; get_time() < deadline; delay = std::min(2 * delay, kMaxRetryDelay)) {
     const Duration call_timeout = std::min(response_deadline - get_time(), long_poll_duration + attempt_timeout);
     if (relayable_messages != nullptr && uses_relay()) {
-      status = co_await relay_->call_leader(
-          {raft_group, relayable_messages->method_id, call_timeout, deadline - get_time(), long_poll_duration > 0s},
-          relayable_messages->request, relayable_messages->response);
-      if (!is_retryable(status.get_code())) co_return status;
+      const auto call_directly = [&](Duration direct_timeout, Duration direct_retry_timeout) {
+        return retry_at_leader(raft_group, attempt, direct_timeout, attempt_timeout, direct_retry_timeout,
+                               long_poll_duration, nullptr);
+      };
+      status = co_await relay_->call_leader({raft_group, relayable_messages->method_id, call_timeout,
+                                             deadline - get_time(), long_poll_duration > 0s, call_directly},
+                                            relayable_messages->request, relayable_messages->response);
+      if (!is_transient_error(status.get_code())) co_return status;
       co_await sleep_until(std::min(deadline, get_time() + delay));
       continue;
     }
     const Route leader = locator_.get_leader(raft_group);
     if (!leader.destination.empty()) {
       status = co_await run_attempt(raft_group, leader, attempt(leader, call_timeout), silence);
-      if (!is_retryable(status.get_code()) && !co_await is_handshake_error(endpoint_, leader, status.get_code())) {
+      if (!is_transient_error(status.get_code()) &&
+          !co_await is_handshake_error(endpoint_, leader, status.get_code())) {
         locator_.record_response(raft_group, leader);
         co_return status;
       }
@@ -234,7 +241,7 @@ Task<> ClusterClient::follow_map() {
     if (last_map_error_.get_code() != ErrorCode::kPermissionDenied) last_map_error_ = status;
     co_await sleep_for(kMapRetryDelay);
     if (server) {
-      server = choose_map_server();
+      server = uses_relay() && faster_map_server_ ? *std::exchange(faster_map_server_, {}) : choose_map_server();
     } else {
       // A peer may know where the manager's replicas have moved.
       Status peer_status = co_await update_map(choose_map_server(), 0s);
@@ -292,7 +299,7 @@ Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Add
     request.set_wait_ms(wait / 1ms);
     return request;
   };
-  const Duration congestion_delay = 2 * locator_.get_congested_round_trip();
+  const Duration congestion_delay = 2 * (uses_relay() ? relay_->get_round_trip() : locator_.get_congested_round_trip());
   if (server) {
     auto request = fill_request(proto::WatchMap::Request());
     if (since_epoch == 0) request.set_initial_group_count(initial_group_count_);
@@ -325,7 +332,7 @@ Task<Result<proto::WatchMap::Response>> ClusterClient::watch_map(Address server,
   TaskScope scope;
   const auto ask_other_server = [&]() -> Task<> {
     if (!endpoint_.get_peer_health()->get_budget().try_spend(ExtraWork::kRetry)) co_return;
-    const Address other = choose_map_server();
+    const Address other = uses_relay() && faster_map_server_ ? *faster_map_server_ : choose_map_server();
     proto::WatchMap::Request immediate_request = request;
     immediate_request.clear_wait_ms();
     auto response = co_await endpoint_.call<proto::WatchMap>(other, immediate_request, {kMapReplyTimeout});
@@ -374,15 +381,22 @@ Task<Result<proto::WatchMap::Response>> ClusterClient::call_map_server(Address s
 // Each new server costs a connection. So a process cycles through the start of its own sequence of them, and the length
 // of the cycle grows with the logarithm of the choices.
 Address ClusterClient::choose_map_server() {
-  std::vector<const Address*> candidates;
+  std::vector<const proto::ServerRecord*> candidates;
   for (const auto& [id, server] : map_.get_servers().get_records()) {
-    if (server.state() == proto::UP) candidates.push_back(&server.address());
+    if (server.state() == proto::UP) candidates.push_back(&server);
   }
   if (++map_server_step_ >= kInitialMapServerCount + std::bit_width(++map_server_choice_count_)) map_server_step_ = 0;
   const uint64_t index = map_server_offset_ + map_server_step_ * kMapServerStride;
   // The seeds keep a share, in case every address in the map is outdated.
   if (candidates.empty() || get_random()() % 8 == 0) return seeds_[index % seeds_.size()];
-  return *candidates[index % candidates.size()];
+  // Of three consecutive choices, one is outside any two racks.
+  const proto::ServerRecord* server = nullptr;
+  for (size_t offset = 0; offset <= candidates.size(); ++offset) {
+    server = candidates[(index + offset) % candidates.size()];
+    if (get_rack(*server) == server->id() || std::ranges::count(map_server_racks_, get_rack(*server)) == 0) break;
+  }
+  map_server_racks_ = {map_server_racks_.back(), get_rack(*server)};
+  return server->address();
 }
 
 }  // namespace dcfs

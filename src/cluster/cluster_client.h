@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <optional>
 #include <vector>
@@ -161,6 +162,7 @@ class ClusterClient {
   const uint32_t map_server_offset_ = get_random()();
   uint64_t map_server_step_ = 0;
   uint64_t map_server_choice_count_ = 0;
+  std::array<std::optional<uint64_t>, 2> map_server_racks_;  // Of the latest choices.
   LeaderLocator locator_;
   std::unique_ptr<GroupLoader> group_loader_;  // Null unless the first map omitted groups.
   std::unique_ptr<RelayClient> relay_;         // Null until a server has counted this process as a client.

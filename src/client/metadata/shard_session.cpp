@@ -6,6 +6,7 @@
 #include "cluster/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
+#include "common/transient_error.h"
 #include "runtime/rpc/peer_health.h"
 
 namespace dcfs::client {
@@ -43,10 +44,7 @@ bool is_ordered_before(const proto::LeaseOrder& left, const proto::LeaseOrder& r
   return std::pair(left.term(), left.sequence()) < std::pair(right.term(), right.sequence());
 }
 
-bool is_outcome_unknown(ErrorCode code) {
-  return code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable || code == ErrorCode::kUnavailable ||
-         code == ErrorCode::kNotLeader;
-}
+bool is_outcome_unknown(ErrorCode code) { return is_transient_error(code); }
 
 std::shared_ptr<RestartLog> create_restart_log() { return std::make_shared<RestartLog>(); }
 

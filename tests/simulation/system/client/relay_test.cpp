@@ -105,8 +105,8 @@ TEST_F(RelayTest, ARenewalThatTheRelayDelaysExtendsNoLease) {
       simulator_.set_address_blocked(reader_.get_client().host, cluster_.get_server(id).record.address(), true);
   }
   // The pauses begin at different phases of a renewal.
-  for (int count = 100; count < 105; ++count) {
-    simulator_.run_for(12s + count % 5 * 100ms);
+  for (int count = 100; count < 125; ++count) {
+    simulator_.run_for(12s + count * 20ms);
     read_file();
     relay.process->pause();
     measure_write(std::to_string(count));
@@ -131,6 +131,118 @@ TEST_F(RelayTest, AClientCannotCallAMethodOfServersThroughIt) {
   EXPECT_EQ(relay_call(get_method_descriptor<proto::RenewSessions>().id), ErrorCode::kPermissionDenied);
   EXPECT_EQ(relay_call(get_method_descriptor<proto::ForwardCall>().id), ErrorCode::kInvalidArgument);
   EXPECT_EQ(relay_call(get_method_descriptor<proto::RelayLeaderCall>().id), ErrorCode::kInvalidArgument);
+}
+
+// Each client holds a lock, and their relays are spread over the servers.
+class RelayFaultTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kRackCount = 6;
+
+  RelayFaultTest() {
+    while (clients_.size() < 48) {
+      TestClient& client = clients_.emplace_back(cluster_);
+      const CreatedFile& file = files_.emplace_back(client.create(std::to_string(clients_.size())));
+      proto::SetLock::Request request;
+      request.set_inode_id(file.attributes.inode_id());
+      request.mutable_lock()->set_type(proto::FileLock::EXCLUSIVE);
+      request.mutable_lock()->mutable_range()->set_end(1);
+      EXPECT_TRUE(client.run([&](FileSystem& files) { return files.set_lock(request); }).is_ok());
+    }
+    simulator_.run_for(4s);
+  }
+
+  // Returns the highest latency of the uncached queries that all clients make for `duration`.
+  Duration measure_max_latency(Duration duration) {
+    Duration max_latency{};
+    for (TestClient& client : clients_) {
+      client.spawn([&](FileSystem& files) -> Task<> {
+        for (const TimePoint end_time = get_time() + duration; get_time() < end_time; co_await sleep_for(300ms)) {
+          const TimePoint start_time = get_time();
+          proto::SetLock::Request request;
+          request.set_inode_id(files_.front().attributes.inode_id());
+          request.set_test_only(true);
+          request.mutable_lock()->set_owner(1);
+          request.mutable_lock()->set_type(proto::FileLock::EXCLUSIVE);
+          request.mutable_lock()->mutable_range()->set_end(1);
+          const auto conflict = co_await files.set_lock(request);
+          EXPECT_TRUE(conflict.is_ok() && conflict->has_value());
+          max_latency = std::max(max_latency, get_time() - start_time);
+        }
+      });
+    }
+    EXPECT_TRUE(simulator_.run_until([&] { return std::ranges::all_of(clients_, &TestClient::is_idle); }, 2min));
+    return max_latency;
+  }
+
+  ServerId find_follower() {
+    const auto& members = cluster_.get_administrator().cluster->get_map().get_raft_groups().find(kRaftGroup)->members();
+    return members[members[0].server_id() == leader_id_ ? 1 : 0].server_id();
+  }
+
+  void cut_off_server(ServerId server_id) {
+    for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
+      if (id != server_id)
+        simulator_.set_link_blocked(cluster_.get_server(server_id).host, cluster_.get_server(id).host, true);
+    }
+  }
+
+  SimulatedCluster cluster_{{.seed_server_count = 2,
+                             .rack_count = kRackCount,
+                             .settings = {{"metadata.relay_threshold", "0"}, {"metadata.shards", "1"}}}};
+  Simulator& simulator_ = cluster_.get_simulator();
+  const ServerId leader_id_ = cluster_.find_leader(kRaftGroup);
+  std::deque<TestClient> clients_;
+  std::vector<CreatedFile> files_;
+};
+
+TEST_F(RelayFaultTest, ClientsLeaveACutOffRelayThatHasAReplica) {
+  cut_off_server(find_follower());
+  EXPECT_LT(measure_max_latency(10s), 1500ms);
+}
+
+TEST_F(RelayFaultTest, TwoSilentRacksCostOneTimeout) {
+  const uint32_t leader_rack = cluster_.get_server(leader_id_).record.rack();
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
+    const uint32_t distance = (cluster_.get_server(id).record.rack() + kRackCount - leader_rack) % kRackCount;
+    if (distance == 1 || distance == 2) cluster_.get_server(id).process->pause();
+  }
+  EXPECT_LT(measure_max_latency(7s), 1s);
+}
+
+TEST_F(RelayFaultTest, ClientsLeaveASlowRelay) {
+  simulator_.set_host_conditions(cluster_.get_server(find_follower()).host, {.extra_delay = 100ms});
+  measure_max_latency(5s);
+  EXPECT_LT(measure_max_latency(5s), 100ms);
+}
+
+TEST_F(RelayFaultTest, ALongRoundTripAbortsNoCall) {
+  for (const Duration delay : {100ms, 200ms, 300ms, 400ms, 500ms}) {
+    for (TestClient& client : clients_)
+      simulator_.set_host_conditions(client.get_client().host, {.extra_delay = delay});
+    simulator_.run_for(1s);
+  }
+  // A lock request may need a second round trip for its confirmation.
+  EXPECT_LT(measure_max_latency(16s), 2500ms);
+}
+
+TEST_F(RelayFaultTest, ACallWithoutASessionLeavesACutOffRelay) {
+  std::vector<SimulatedClient*> callers;
+  while (callers.size() < 48) callers.push_back(&cluster_.add_rpc_client(Role::kClient));
+  simulator_.run_for(1s);
+  const auto& members =
+      cluster_.get_administrator().cluster->get_map().get_raft_groups().find(kManagerRaftGroup)->members();
+  cut_off_server(members[members[0].server_id() == cluster_.find_leader(kManagerRaftGroup) ? 1 : 0].server_id());
+  size_t answer_count = 0;
+  for (SimulatedClient* caller : callers) {
+    caller->process->run_function([&] {
+      caller->scope->spawn([&, caller]() -> Task<> {
+        const auto status = co_await caller->cluster->call_leader<proto::GetClusterStatus>(kManagerRaftGroup, {}, 2s);
+        answer_count += status.is_ok();
+      });
+    });
+  }
+  simulator_.run_for(3s);
+  EXPECT_EQ(answer_count, callers.size());
 }
 
 TEST(RelayThresholdTest, OnlyManyClientsOfAFinalizedClusterUseRelays) {
