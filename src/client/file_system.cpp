@@ -134,7 +134,6 @@ struct FileSystem::Components : client::SessionObserver {
   client::FileReader reader;
   client::OpenFileTable files;
   client::StatisticsRecorder statistics{files, metadata_cache};
-  bool is_pausing = false;
 };
 
 FileSystem::FileSystem(ClusterClient& cluster, FileSystemOptions options)
@@ -154,7 +153,6 @@ Task<Status> FileSystem::disconnect() {
 }
 
 Task<> FileSystem::set_pausing(bool is_pausing) {
-  components_->is_pausing = is_pausing;
   co_await components_->sessions.set_pausing(is_pausing);
   if (!is_pausing) co_return;
   // After a timeout the writes remain buffered, and their handles report any loss.
@@ -285,11 +283,12 @@ Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buf
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
   const uint64_t length = data.size();
+  if (components_->sessions.is_pausing()) DCFS_CO_RETURN_IF_ERROR(co_await state->file->session.announce_pause());
   client::RangeLock range_lock;
   auto result = co_await client::FileWrite(state, range_lock, components_->make_guard(std::move(caller)))
                     .run(offset, std::move(data), options);
   // set_pausing() has not committed this write.
-  if (components_->is_pausing && result.is_ok()) {
+  if (components_->sessions.is_pausing() && result.is_ok()) {
     // After a timeout the write remains buffered, so a repetition of the call could append it twice.
     std::ignore = co_await state->file->sync();
     if (!state->write_error.is_ok()) result = state->write_error;

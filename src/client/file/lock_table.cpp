@@ -56,6 +56,8 @@ Task<LockTable::LockResult> LockTable::send_request(proto::SetLock::Request requ
   proto::SetLock::Response response;
   // A revocation may have overtaken the response. Setting the lock again is harmless if it has not.
   for (std::optional<uint64_t> fencing_count; fencing_count != session.get_fencing_count();) {
+    if (lock.type() != proto::FileLock::UNLOCKED && !request.test_only())
+      DCFS_CO_RETURN_IF_ERROR(co_await session.announce_pause());
     fencing_count = session.get_fencing_count();
     auto result = co_await session.mutate<proto::SetLock>(request, timeout, guard);
     locks.may_have_other_locks |= !result.is_ok() || fencing_count != session.get_fencing_count();

@@ -72,9 +72,11 @@ Task<Status> ShardSession::wait_until_listed(InodeId inode) {
 }
 
 Task<> ShardSession::set_pausing(bool is_pausing) {
-  is_pausing = is_pausing && is_valid() && observer_.has_locks_or_writers(shard_);
+  is_pausing = is_pausing && observer_.has_locks_or_writers(shard_);
+  validity_changed_.notify_all();
   if (std::exchange(is_pausing_, is_pausing) == is_pausing) co_return;
   request_renewal();
+  if (is_pausing && !is_valid()) co_return;  // The renewal that makes it valid announces the pause.
   // While servers answer, the shard may be electing a leader, which then must learn of the pause.
   const TimePoint start_time = get_time();
   while (is_pause_announced_ != is_pausing) {
@@ -83,6 +85,17 @@ Task<> ShardSession::set_pausing(bool is_pausing) {
     if (get_time() >= deadline) break;
     co_await validity_changed_.wait_until(deadline);
   }
+}
+
+Task<Status> ShardSession::announce_pause() {
+  const TimePoint start_time = get_time();
+  while (context_.is_pausing && !(is_pausing_ && is_pause_announced_)) {
+    if (!std::exchange(is_pausing_, true)) request_renewal();
+    DCFS_CO_RETURN_IF_ERROR(check_reachable(start_time));
+    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_open(start_time));
+    if (!is_pause_announced_) co_await validity_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  }
+  co_return Status();
 }
 
 Task<Status> ShardSession::wait_for_renewal(Timeout timeout, bool accepts_late_renewal) {
@@ -388,6 +401,7 @@ void ShardSession::mark_fenced() {
   ++incarnation_;
   ++fencing_count_;
   valid_until_ = TimePoint::min();
+  is_pause_announced_ = false;
   drop_read_leases();
   validity_changed_.notify_all();
   renewal_needed_.notify_all();
@@ -464,6 +478,7 @@ TimePoint SessionTable::get_next_expiry_time() const {
 }
 
 Task<> SessionTable::set_pausing(bool is_pausing) {
+  context_.is_pausing = is_pausing;
   TaskScope calls;
   for (auto& [shard, session] : sessions_) calls.spawn(session.set_pausing(is_pausing));
   co_await calls.join();

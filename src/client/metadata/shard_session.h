@@ -70,6 +70,7 @@ struct SessionContext {
   Duration timeout_extension;  // Added to the timeout of each call.
   StallDetector stall_detector;
   std::shared_ptr<RestartLog> restart_log = create_restart_log();
+  bool is_pausing = false;  // See FileSystem::set_pausing().
 };
 
 // Keeps a session with one shard: opens it on demand, renews it, receives its recalls, and closes it when it is idle.
@@ -115,6 +116,8 @@ class ShardSession {
   Task<Status> wait_until_listed(InodeId inode);
   // FileSystem::set_pausing().
   Task<> set_pausing(bool is_pausing);
+  // Call it before taking a lock or buffering a write. If the client is pausing, it waits until the shard knows that.
+  Task<Status> announce_pause();
   bool is_pause_announced() const { return is_pause_announced_; }
   // Returns an error if the shard has been silent for kOperationTimeout, all of it after `start`.
   Status check_reachable(TimePoint start) const;
@@ -379,6 +382,7 @@ class SessionTable {
   // Returns the earliest expiry of a valid session, or TimePoint::max().
   TimePoint get_next_expiry_time() const;
   Task<> set_pausing(bool is_pausing);
+  bool is_pausing() const { return context_.is_pausing; }
   Task<Status> close_all();
 
  private:

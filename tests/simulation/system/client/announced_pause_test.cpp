@@ -165,5 +165,47 @@ TEST_F(AnnouncedPauseTest, AnOutageDelaysItOnlyBriefly) {
   EXPECT_LT(simulator_.get_time() - start_time, 1s);
 }
 
+TEST_F(AnnouncedPauseTest, ItKeepsALockThatFollowsItsAnnouncement) {
+  ASSERT_TRUE(holder_.close(file_.handle).is_ok());
+  holder_.open(file_.attributes.inode_id(), kReadOnly);
+  set_pausing(true);
+  ASSERT_TRUE(try_lock(holder_));
+  pause_holder(10s);
+  simulator_.run_for(8s);
+  EXPECT_FALSE(try_lock(other_));
+}
+
+TEST_F(AnnouncedPauseTest, ItKeepsAWriteOfAFileThatItOpensAfterItsAnnouncement) {
+  ASSERT_TRUE(holder_.close(file_.handle).is_ok());
+  set_pausing(true);
+  const FileHandle handle = holder_.open(file_.attributes.inode_id(), kWritable);
+  cluster_.set_drives_reachable(holder_.get_client(), false);
+  std::optional<Status> status;
+  holder_.spawn([&](FileSystem& files) -> Task<> {
+    status = (co_await files.write(handle, 0, make_test_data(kMiB, 1))).get_status();
+  });
+  simulator_.run_for(200ms);
+  pause_holder(10s);
+  cluster_.set_drives_reachable(holder_.get_client(), true);
+  EXPECT_EQ(other_.get_attributes(file_.attributes.inode_id()).size(), kMiB);
+  ASSERT_TRUE(simulator_.run_until([&] { return status.has_value(); }, 1min));
+  EXPECT_TRUE(status->is_ok());
+}
+
+TEST_F(AnnouncedPauseTest, TheLeasesOfManyOpenFilesDelayNoOtherClient) {
+  const InodeId directory = other_.make_directory("directory");
+  for (int count = 0; count < 6000; ++count) holder_.create(std::to_string(count));
+  other_.create("first", kWritable, directory);
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id)
+    cluster_.set_limits(cluster_.get_server(id), {.cpu_costs = {.per_message = 100us}});
+  holder_.spawn([](FileSystem& files) { return files.set_pausing(true); });
+  for (int count = 0; count < 20; ++count) {
+    const TimePoint start_time = simulator_.get_time();
+    other_.create(fmt::format("other-{}", count));
+    EXPECT_LT(simulator_.get_time() - start_time, 300ms);
+    simulator_.run_for(20ms);
+  }
+}
+
 }  // namespace
 }  // namespace dcfs
