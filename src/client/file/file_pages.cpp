@@ -83,9 +83,8 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
                                                               ? guard(get_time())
                                                               : Result<TimePoint>(TimePoint::max()));
     if (get_time() >= expiry_time) {
-      // The next renewal of another session tells whether the caller still has its locks.
       range_lock.release();
-      co_await sleep_for(timeouts::kRetryDelay);
+      co_await wait_for_guard(guard, expiry_time);
       continue;
     }
     read.begin_attempt(lease);

@@ -186,8 +186,7 @@ Task<Status> FileWrite::authorize_range(Range range, FileWriteOptions options) {
     DCFS_CO_RETURN_IF_ERROR(co_await prepare_range(range));
     DCFS_CO_ASSIGN_OR_RETURN(const TimePoint expiry_time, guard_(get_time()));
     if (get_time() >= expiry_time) {
-      // The next renewal of another session tells whether the caller still has its locks.
-      co_await sleep_for(timeouts::kRetryDelay);
+      co_await wait_for_guard(guard_, expiry_time);
     } else if (file_.may_have_capabilities || (options.must_clear_set_id && file_.may_have_set_id_bits)) {
       DCFS_CO_RETURN_IF_ERROR(co_await clear_privileges(file_, options.must_clear_set_id, guard_));
     } else {

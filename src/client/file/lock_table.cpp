@@ -189,12 +189,19 @@ Status LockTable::check_not_lost(const OwnerKey& key) const {
 }
 
 Result<TimePoint> LockTable::get_expiry_time(const Caller& caller, TimePoint start_time, TimePoint horizon) const {
-  const auto is_callers = [&](const LockHolder& holder) { return !caller.holds_lock || caller.holds_lock(holder); };
+  bool is_undecided = false;
+  const auto may_be_callers = [&](const LockHolder& holder) {
+    const std::optional<bool> holds_lock = caller.holds_lock ? caller.holds_lock(holder) : true;
+    is_undecided = !holds_lock.has_value();
+    return holds_lock.value_or(true);
+  };
   for (const auto& [key, holder] : lost_locks_) {
-    if (is_callers(holder)) return make_lock_loss_error(holder.inode);
+    if (!may_be_callers(holder)) continue;
+    if (is_undecided) return kUndecidedExpiryTime;
+    return make_lock_loss_error(holder.inode);
   }
   const auto has_callers_lock = [&](const auto& entry) {
-    return !entry.second.ranges.is_empty() && is_callers(entry.second.holder);
+    return !entry.second.ranges.is_empty() && may_be_callers(entry.second.holder);
   };
   TimePoint expiry_time = TimePoint::max();
   for (auto entry = owners_.begin(); entry != owners_.end();) {
@@ -202,7 +209,10 @@ Result<TimePoint> LockTable::get_expiry_time(const Caller& caller, TimePoint sta
     const auto shard_end = owners_.lower_bound({make_sharded_id(get_owner_shard(inode) + 1, 0), 0, false});
     const ShardSession& session = sessions_.get_session(inode);
     if (session.get_expiry_time() > horizon || std::any_of(entry, shard_end, has_callers_lock)) {
-      if (!session.is_valid()) DCFS_RETURN_IF_ERROR(session.check_reachable(start_time));
+      if (!session.is_valid()) {
+        if (is_undecided) return kUndecidedExpiryTime;
+        DCFS_RETURN_IF_ERROR(session.check_reachable(start_time));
+      }
       expiry_time = std::min(expiry_time, session.get_expiry_time());
     }
     entry = shard_end;

@@ -15,6 +15,17 @@ static_assert(timeouts::add_clock_drift(kMaxDeadlineDelay) < timeouts::kNoProgre
 
 }  // namespace
 
+Task<> wait_for_guard(const MutationGuard& guard, TimePoint expiry_time) {
+  // The next renewal of another session tells whether the caller still has its locks.
+  if (expiry_time != kUndecidedExpiryTime) co_await sleep_for(timeouts::kRetryDelay);
+  for (Duration delay = 100us; expiry_time == kUndecidedExpiryTime;
+       delay = std::min(2 * delay, timeouts::get_backoff_delay(0))) {
+    co_await sleep_for(delay);
+    const Result<TimePoint> result = guard(get_time());
+    expiry_time = result.is_ok() ? *result : TimePoint::min();
+  }
+}
+
 void PendingRequests::observe_leader(const LeaderReport& report) {
   leader_ = reports_.emplace_back(report);
   std::shift_left(round_trip_times_.begin(), round_trip_times_.end(), 1);

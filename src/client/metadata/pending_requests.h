@@ -15,6 +15,12 @@ namespace dcfs::client {
 // time than the exact one, if that is cheaper and still after `horizon`.
 using MutationGuard = std::function<Result<TimePoint>(TimePoint horizon)>;
 
+// What a guard returns while it finds out in the background whether the mutation is allowed. It is always in the past.
+inline constexpr TimePoint kUndecidedExpiryTime = TimePoint::min() + Duration(1);
+
+// Waits until `guard`, which has returned the past `expiry_time`, may have another result.
+Task<> wait_for_guard(const MutationGuard& guard, TimePoint expiry_time);
+
 // The mutations of one session that have no answer yet, and what they mean for its renewals.
 //
 // A leader logs a request only before its deadline, which is a few seconds after the last renewal that the leader has

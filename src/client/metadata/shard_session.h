@@ -165,7 +165,12 @@ class ShardSession {
     const Pin pin = pin_session();
     // A client that was fenced while it was paused finds out here, while the request is still safe to send.
     DCFS_CO_RETURN_IF_ERROR(co_await wait_for_renewal(limit, /*accepts_late_renewal=*/true));
-    if (guard) DCFS_CO_RETURN_IF_ERROR(guard(get_time()));
+    while (guard) {
+      DCFS_CO_ASSIGN_OR_RETURN(const TimePoint expiry_time, guard(get_time()));
+      if (expiry_time != kUndecidedExpiryTime) break;
+      co_await wait_for_guard(guard, expiry_time);
+      DCFS_CO_RETURN_IF_ERROR(co_await wait_for_renewal(limit, /*accepts_late_renewal=*/true));
+    }
     PendingMutation<Method> pending(*this, std::move(request));
     proto::RequestHeader& header = *pending.request.mutable_header();
     if (kChangesState<Method> && timeout != kNoTimeout) pending_requests_.set_deadline(header, std::move(guard));

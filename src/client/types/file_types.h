@@ -28,8 +28,9 @@ struct LockHolder {
 
 // Who asks for a change. The change fails if the caller has lost a lock and has not released it since.
 struct Caller {
-  std::function<bool(const LockHolder&)> holds_lock = {};  // Empty if all locks of the client are the caller's.
-  FileHandle handle = 0;                                   // If set, the change fails once writes through it do.
+  // Empty if all locks of the client are the caller's. It never blocks, and returns nothing while it is finding out.
+  std::function<std::optional<bool>(const LockHolder&)> holds_lock = {};
+  FileHandle handle = 0;                    // If set, the change fails once writes through it do.
   std::function<bool()> is_cancelled = {};  // Optional. Withdraws a change that its shard has not logged.
 };
 

@@ -12,23 +12,53 @@ void LockAttribution::record_close(InodeId inode, FileHandle handle, uint64_t th
   if (opener != later_openers_.end() && opener->second == get_process_id(thread_id)) later_openers_.erase(opener);
 }
 
-bool LockAttribution::is_holder(uint64_t thread_id, const LockHolder& lock) const {
-  const uint32_t process_id = get_process_id(thread_id);
-  if (process_id == lock.process_id) return true;
-  const auto later_open_count = std::count_if(
-      later_openers_.lower_bound({lock.inode, 0}), later_openers_.lower_bound({lock.inode + 1, 0}),
-      [&](const auto& opener) { return opener.second == process_id && is_handle_usable_(opener.first.second); });
-  const std::optional<size_t> descriptor_count = count_descriptors(thread_id, device_, lock.inode);
-  return !descriptor_count || std::cmp_greater(*descriptor_count, lock.is_lost ? later_open_count : 0);
+std::optional<bool> LockAttribution::is_holder(const std::shared_ptr<CallerDescriptors>& caller,
+                                               const LockHolder& lock) {
+  if (!caller->process_id) caller->process_id = get_process_id(caller->thread_id);
+  // The kernel's own requests have no thread.
+  if (caller->process_id == lock.process_id || caller->thread_id == 0) return true;
+  if (!std::exchange(caller->is_requested, true)) listings_.spawn(list_caller_descriptors(caller));
+  if (!caller->is_listed) return std::nullopt;
+  if (!caller->counts) return true;
+  const auto count = caller->counts->find(lock.inode);
+  if (count == caller->counts->end()) return false;
+  const auto later_open_count = std::count_if(caller->later_opens.lower_bound({lock.inode, 0}),
+                                              caller->later_opens.lower_bound({lock.inode + 1, 0}),
+                                              [&](const auto& open) { return is_handle_usable_(open.first.second); });
+  return std::cmp_greater(count->second, lock.is_lost ? later_open_count : 0);
 }
 
-// Most requests never ask, and the others inspect their thread once for each lock.
+OpenerProcessIds LockAttribution::list_later_opens(uint32_t process_id) const {
+  OpenerProcessIds opens = later_openers_;
+  std::erase_if(opens, [&](const auto& open) { return open.second != process_id; });
+  return opens;
+}
+
+// An open or a close during the listing may or may not be in it. So it is repeated, and in the end such an open
+// accounts for no descriptor.
+Task<> LockAttribution::list_caller_descriptors(std::weak_ptr<CallerDescriptors> weak_caller) {
+  constexpr int kMaxListingCount = 4;
+  const Semaphore::Permit permit = co_await workers_.acquire();
+  const std::shared_ptr<CallerDescriptors> caller = weak_caller.lock();
+  if (!caller) co_return;
+  const uint32_t process_id = caller->process_id.value_or(0);
+  for (int count = 1; !caller->is_listed; ++count) {
+    caller->later_opens = list_later_opens(process_id);
+    const auto counts = std::make_shared<decltype(caller->counts)>();
+    co_await run_blocking(
+        [counts, thread_id = caller->thread_id, device = device_] { *counts = count_descriptors(thread_id, device); });
+    caller->counts = std::move(*counts);
+    caller->is_listed = count == kMaxListingCount || caller->later_opens == list_later_opens(process_id);
+  }
+  std::erase_if(caller->later_opens, [&](const auto& open) { return !later_openers_.contains(open.first); });
+}
+
+// Most requests never ask, and the others inspect their thread once.
 Caller make_caller(const Request& request, const MountState& state, FileHandle handle) {
-  auto holds_lock = [thread_id = request.get_caller().pid, attribution = state.lock_attribution,
-                     answers = std::map<LockHolder, bool>()](const LockHolder& lock) mutable {
-    const auto [answer, is_new] = answers.try_emplace(lock);
-    if (is_new) answer->second = attribution->is_holder(thread_id, lock);
-    return answer->second;
+  auto holds_lock = [attribution = state.lock_attribution,
+                     caller = std::make_shared<CallerDescriptors>(
+                         CallerDescriptors{static_cast<uint64_t>(request.get_caller().pid)})](const LockHolder& lock) {
+    return attribution->is_holder(caller, lock);
   };
   return {.holds_lock = std::move(holds_lock), .handle = handle};
 }

@@ -5,6 +5,7 @@
 
 #include "client/types/file_types.h"
 #include "fuse/transport/request.h"
+#include "runtime/async/task_scope.h"
 
 namespace dcfs::fuse {
 
@@ -12,6 +13,16 @@ struct MountState;
 
 // By inode and file handle, the process that has opened it. Its thread may have exited since.
 using OpenerProcessIds = std::map<std::pair<InodeId, FileHandle>, uint32_t>;
+
+// What LockAttribution has found out about the thread of one request.
+struct CallerDescriptors {
+  uint64_t thread_id = 0;
+  std::optional<uint32_t> process_id;
+  bool is_requested = false;
+  bool is_listed = false;
+  std::optional<std::map<InodeId, size_t>> counts;  // Unset if the table is unreadable.
+  OpenerProcessIds later_opens;                     // Those of the process that lasted throughout the listing.
+};
 
 // Decides which processes a lock belongs to, and so whose changes fail after its loss.
 //
@@ -32,15 +43,21 @@ class LockAttribution {
   void record_close(InodeId inode, FileHandle handle, uint64_t thread_id);
   void record_release(InodeId inode, FileHandle handle) { later_openers_.erase({inode, handle}); }
 
-  // Also true if the mount cannot read the descriptor table of the thread.
-  bool is_holder(uint64_t thread_id, const LockHolder& lock) const;
+  // Also true if the mount cannot read the descriptor table of the thread. The first call that needs that table has a
+  // worker thread list it, and calls return nothing until then. So no renewal waits for a large table.
+  std::optional<bool> is_holder(const std::shared_ptr<CallerDescriptors>& caller, const LockHolder& lock);
 
  private:
   friend class StateSerializer;
 
+  OpenerProcessIds list_later_opens(uint32_t process_id) const;
+  Task<> list_caller_descriptors(std::weak_ptr<CallerDescriptors> weak_caller);
+
   const dev_t device_;
   const std::function<bool(FileHandle)> is_handle_usable_;
   OpenerProcessIds later_openers_;  // Of the handles that were opened after a loss, until their opener closes one.
+  Semaphore workers_{2};
+  TaskScope listings_;
 };
 
 // Describes the thread of `request`, whose locks are those of LockAttribution::is_holder().

@@ -170,22 +170,21 @@ uint32_t get_process_id(uint64_t thread_id) {
   return process_id == nullptr ? 0 : parse_decimal(process_id);
 }
 
-std::optional<size_t> count_descriptors(uint64_t thread_id, dev_t device, InodeId inode) {
+std::optional<std::map<InodeId, size_t>> count_descriptors(uint64_t thread_id, dev_t device) {
   CallerInspector& inspector = CallerInspector::get_current();
   const auto names = inspector.list_directory(thread_id, "fd");
   if (!names.is_ok()) return std::nullopt;
-  size_t count = 0;
+  std::map<InodeId, size_t> counts;
   for (const std::string& name : *names) {
     const auto file = inspector.get_target_attributes(thread_id, "fd/" + name);
     const ProcessDescriptor descriptor{static_cast<uint32_t>(thread_id), static_cast<int>(parse_decimal(name.c_str()))};
     // The FUSE mount of another user denies the attributes too, but not the information about the descriptor.
     if (file.get_code() == ErrorCode::kPermissionDenied && read_descriptor_info(descriptor).empty())
       return std::nullopt;
-    if (file.is_ok() && makedev(file->stx_dev_major, file->stx_dev_minor) == device &&
-        get_inode_id(descriptor) == inode)
-      ++count;
+    if (!file.is_ok() || makedev(file->stx_dev_major, file->stx_dev_minor) != device) continue;
+    if (const std::optional<InodeId> inode = get_inode_id(descriptor)) ++counts[*inode];
   }
-  return count;
+  return counts;
 }
 
 std::optional<InodeId> get_inode_id(ProcessDescriptor descriptor) {

@@ -57,9 +57,9 @@ bool are_owners_mapped(uint64_t thread_id, uint32_t user_id, uint32_t group_id);
 // Returns 0 for a thread that has exited, or that is outside the mount's PID namespace.
 uint32_t get_process_id(uint64_t thread_id);
 
-// Returns how many descriptors without O_PATH the thread has of `inode` on the file system `device`, or nothing if the
-// mount cannot read its descriptor table.
-std::optional<size_t> count_descriptors(uint64_t thread_id, dev_t device, InodeId inode);
+// Returns how many descriptors without O_PATH the thread has of each inode on the file system `device`, or nothing if
+// the mount cannot read its descriptor table. It takes about 7 us for each descriptor of the thread.
+std::optional<std::map<InodeId, size_t>> count_descriptors(uint64_t thread_id, dev_t device);
 
 struct ProcessDescriptor {
   uint32_t process_id = 0;

@@ -8,6 +8,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from harness import run_command, wait_until
@@ -139,6 +140,31 @@ def test_a_process_that_has_a_file_with_a_lost_lock_open_on_another_mount_is_no_
         with take_lock_during_pause(cluster, paused_mount, mount / "lock"), open(mount / "lock", "rb") as file:
             subprocess.run(["mkdir", paused_mount / "directory"], stdin=file)
     assert (mount / "directory").exists()
+
+
+def test_many_locks_and_the_many_descriptors_of_another_process_delay_no_renewal(cluster):
+    mount, other_mount = cluster.mount(), cluster.mount()
+    program = """if True:
+        import os, resource, sys
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        descriptors = [os.dup(0) for _ in range(10_000)]
+        print(flush=True)
+        while True:
+            os.mkdir(sys.argv[1])
+            os.rmdir(sys.argv[1])
+    """
+    with contextlib.ExitStack() as stack:
+        for index in range(400):
+            fcntl.flock(stack.enter_context(open(mount / str(index), "wb")), fcntl.LOCK_EX)
+        contender = stack.enter_context(open(other_mount / "0", "rb"))
+        command = [sys.executable, "-c", program, mount / "directory"]
+        process = stack.enter_context(subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE))
+        stack.callback(process.kill)
+        process.stdout.readline()
+        for _ in range(30):
+            assert get_errno(fcntl.flock, contender, fcntl.LOCK_EX | fcntl.LOCK_NB) == errno.EAGAIN
+            time.sleep(0.2)
+        assert process.poll() is None
 
 
 def test_a_cached_read_fails_after_the_loss_of_a_lock(cluster):
