@@ -261,6 +261,7 @@ void Leader::handle_append_result(const AppendTicket& ticket, const Append::Resp
   follower.has_failed = false;
   follower.has_unconfirmed_address = ticket.is_unconfirmed_address;
   follower.cannot_call_leader = response->is_leader_unreachable();
+  follower.has_apply_backlog = response->has_apply_backlog();
   detector_.remember_counter(ticket.follower_id, header.counter());
   update_position(follower, ticket, *response);
 
@@ -347,7 +348,8 @@ bool Leader::is_lagging(ReplicaId replica_id) const {
   const auto position = followers_.find(replica_id);
   if (position == followers_.end()) return false;
   const Follower& follower = position->second;
-  return follower.lag_score > 0 || follower.high_latency_tick_count == kMaxHighLatencyTickCount || is_quorum_late_;
+  return follower.lag_score > 0 || follower.high_latency_tick_count == kMaxHighLatencyTickCount ||
+         follower.has_apply_backlog || is_quorum_late_;
 }
 
 std::optional<ReplicaId> Leader::choose_successor() const {
@@ -359,10 +361,20 @@ std::optional<ReplicaId> Leader::choose_successor() const {
   };
   std::optional<ReplicaId> successor_id;
   for (const auto& [follower_id, follower] : followers_) {
-    if (!is_voter(membership, follower_id) || !is_current(follower_id)) continue;
+    if (!is_voter(membership, follower_id) || !is_current(follower_id) || follower.has_apply_backlog) continue;
     if (!successor_id || get_rank(follower_id) < get_rank(*successor_id)) successor_id = follower_id;
   }
   return successor_id;
+}
+
+std::optional<ReplicaId> Leader::choose_follower_without_backlog() const {
+  std::optional<ReplicaId> best_id;
+  for (const auto& [follower_id, follower] : followers_) {
+    if (!is_voter(storage_.get_membership(), follower_id) || !is_current(follower_id) || follower.has_apply_backlog)
+      continue;
+    if (!best_id || follower.lag_score < followers_.at(*best_id).lag_score) best_id = follower_id;
+  }
+  return best_id;
 }
 
 bool Leader::has_quorum_without_leader() const {

@@ -54,6 +54,8 @@ class Leader {
   bool is_too_slow() const { return slowness_.is_too_slow(); }
   // Returns the voter to hand over to, if this leader is slow or is no longer a voter.
   std::optional<ReplicaId> choose_successor() const;
+  // Returns a voter that could serve at once.
+  std::optional<ReplicaId> choose_follower_without_backlog() const;
   // Whether the followers that answered recently form a quorum without this replica.
   bool has_quorum_without_leader() const;
   // Responsive followers still need the entries after this index, except for those that are too far behind.
@@ -88,6 +90,7 @@ class Leader {
     int silent_tick_count = 0;
     int stalled_tick_count = 0;
     bool cannot_call_leader = false;
+    bool has_apply_backlog = false;
     bool has_unconfirmed_address = false;
     bool is_heartbeat_due = true;
     bool has_failed = false;  // Limits requests to one per tick.

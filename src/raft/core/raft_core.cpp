@@ -50,6 +50,9 @@ void RaftCore::handle_election_timeout(TimePoint now) {
   const bool has_stalled = now > election_deadline_ + timeouts::kRaftHeartbeatInterval;
   if (leader_id_ != 0 && has_stalled && std::exchange(may_postpone_election_, false)) {
     election_deadline_ = now + timeouts::kRaftHeartbeatInterval + choose_duration(kMinShortTimeout, kMaxShortTimeout);
+  } else if (leader_id_ != 0 && has_apply_backlog_ && now < leader_contact_time_ + timeouts::kMaxElectionTimeout) {
+    election_deadline_ =
+        leader_contact_time_ + timeouts::kMaxElectionTimeout + choose_duration(kMinShortTimeout, kMaxShortTimeout);
   } else {
     start_election(Election::Kind::kPreVote, now);
   }
@@ -433,6 +436,11 @@ void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
     return become_follower(now);
   }
   if (storage_.get_membership_index() > commit_index_) return;
+  // Its heartbeats would keep the group from electing a replica that can serve.
+  if (is_tick && has_apply_backlog_ && storage_.get_applied_index() < leader_->get_first_index()) {
+    const std::optional<ReplicaId> follower_id = leader_->choose_follower_without_backlog();
+    if (follower_id && leader_->send_transfer(*follower_id, commit_index_, outbox)) return become_follower(now);
+  }
   const std::optional<ReplicaId> successor_id = leader_->choose_successor();
   if (!is_voter(storage_.get_membership(), identity_.replica_id)) {
     if (successor_id) leader_->send_transfer(*successor_id, commit_index_, outbox);
@@ -485,6 +493,7 @@ Result<Append::Response> RaftCore::handle_append_request(Append::Request request
     }
   }
   *response.mutable_header() = make_response_header();
+  response.set_has_apply_backlog(has_apply_backlog_);
   if (response.is_accepted()) {
     if (!is_probing()) slow_leader_ids_.assign(request.slow_leader_ids().begin(), request.slow_leader_ids().end());
     if (!request.slow_leader_ids().empty()) start_probe(request.probe_timeout_us() * 1us, now);

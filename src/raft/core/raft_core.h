@@ -50,6 +50,9 @@ class RaftCore {
   void set_thread_times(ThreadTimes times) { thread_times_ = times; }
   // While it is set, this replica does not count its own vote or its own log. See MemberAddresses::is_unconfirmed.
   void set_has_unconfirmed_address(bool value) { has_unconfirmed_address_ = value; }
+  // A leader serves only once it has applied its log. So while this is set, the replica leaves the leadership to
+  // others.
+  void set_has_apply_backlog(bool value) { has_apply_backlog_ = value; }
   // The mark on the server's data drives. While it is unknown, a recovering replica's vote does not count.
   void set_stored_commit_mark(std::optional<CommitMark> mark) { stored_commit_mark_ = mark; }
   bool is_behind_commit_mark() const;
@@ -114,6 +117,7 @@ class RaftCore {
   uint64_t commit_index_;
   bool has_diverged_ = false;
   bool has_unconfirmed_address_ = false;
+  bool has_apply_backlog_ = false;
 
   // The candidate process that has this term's vote. Our own id also stands for a vote that is unknown or pointless.
   std::optional<BootId> voted_boot_id_;

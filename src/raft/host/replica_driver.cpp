@@ -15,6 +15,8 @@ constexpr int kMaxAppliedEntriesPerStep = 256;
 constexpr Duration kMaxApplyDuration = timeouts::kRaftHeartbeatInterval / 10;
 // After that, a yield would let each other call advance by only one of its several turns.
 constexpr Duration kApplyPause = kMaxApplyDuration / 10;
+// It ends before the shortest election timeout, so a candidate knows of a backlog that its last leader left it.
+constexpr Duration kMaxBacklogAge = timeouts::kMinElectionTimeout * 2 / 3;
 constexpr Duration kVerificationInterval = 1s;
 
 Future<Status> make_ready_future() {
@@ -107,6 +109,8 @@ void ReplicaDriver::run_step() {
   if (options_.commit_marks) exchange_commit_marks();
   const TimePoint now = get_time();
   if (now >= core_.get_deadline()) core_.set_thread_times({measure_load(), Executor::get_current().get_wakeup_delay()});
+  core_.set_has_apply_backlog(apply_backlog_.measure_age(core_.get_commit_index(), get_applied_index(), now) >
+                              kMaxBacklogAge);
   send_requests(core_.poll(now));
   if (storage_->needs_sync()) sync_requested_.notify_all();
   if (!is_serving()) stop_serving();

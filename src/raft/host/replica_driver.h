@@ -4,6 +4,7 @@
 
 #include "raft/core/member_addresses.h"
 #include "raft/core/raft_core.h"
+#include "raft/host/apply_backlog.h"
 #include "raft/host/leader_prober.h"
 #include "raft/host/replica.h"
 #include "raft/host/snapshot_sender.h"
@@ -131,6 +132,7 @@ class ReplicaDriver final : public Replica {
   Duration load_cpu_time_{};
   bool is_step_requested_ = false;
   std::optional<TimePoint> apply_resume_time_;  // Set while a backlog of entries gives way to the thread's other work.
+  ApplyBacklog apply_backlog_;
   uint64_t prefetched_index_ = 0;
   bool is_prefetching_ = false;
   Condition step_requested_;
