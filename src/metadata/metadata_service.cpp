@@ -96,6 +96,11 @@ class ShardStateMachine final : public StateMachine {
     return metadata::apply_command(shard_id_, log_index, parsed_command, transaction, observer_).SerializeAsString();
   }
 
+  void observe_applied_command(std::string_view command) override {
+    if (proto::ShardCommand parsed_command; parsed_command.ParseFromArray(command.data(), command.size()))
+      late_sessions_.observe_command(parsed_command);
+  }
+
   KeyValueReader::ReadFunction make_prefetch_function(uint64_t log_index, std::string_view command) const override {
     return metadata::make_command_prefetch(shard_id_, log_index, command);
   }

@@ -48,6 +48,8 @@ class StateMachine {
 
   // Applies a committed command, deterministically, on every replica. The result goes to the proposer.
   virtual std::string apply(uint64_t log_index, std::string_view command, KeyValueTransaction& transaction) = 0;
+  // At start-up, before any apply(), it receives in order the last commands that the stored state includes.
+  virtual void observe_applied_command(std::string_view /*command*/) {}
   // Returns a function for KeyValueReader::prefetch() that reads what apply() will, or null if that is a few records.
   virtual KeyValueReader::ReadFunction make_prefetch_function(uint64_t /*log_index*/,
                                                               std::string_view /*command*/) const {

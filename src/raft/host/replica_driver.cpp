@@ -19,6 +19,20 @@ constexpr Duration kApplyPause = kMaxApplyDuration / 10;
 constexpr Duration kMaxBacklogAge = timeouts::kMinElectionTimeout * 2 / 3;
 constexpr Duration kVerificationInterval = 1s;
 
+void observe_applied_commands(RaftStorage& storage, StateMachine& state_machine) {
+  constexpr uint64_t kMaxEntryCount = 4096;
+  constexpr uint64_t kMaxBytes = 4 * kMiB;
+  const uint64_t applied_index = storage.get_applied_index();
+  const uint64_t max_remaining_bytes = storage.count_bytes_after(applied_index) + kMaxBytes;
+  uint64_t index = applied_index - std::min(kMaxEntryCount, applied_index - storage.get_base_index());
+  while (storage.count_bytes_after(index) > max_remaining_bytes) ++index;
+  while (++index <= applied_index) {
+    const auto entry = storage.read_entry(index);
+    if (!entry) return;  // The store has failed, so the replica stops.
+    if (entry->has_command()) state_machine.observe_applied_command(entry->command());
+  }
+}
+
 Future<Status> make_ready_future() {
   Future<Status> future;
   future.set({});
@@ -37,6 +51,7 @@ ReplicaDriver::ReplicaDriver(ReplicaIdentity identity, std::unique_ptr<RaftStora
       core_(identity, *storage_, get_random()(), get_time(), options_.absence_timeouts),
       current_sync_(make_ready_future()) {
   state_machine_ = factory_(*this);
+  observe_applied_commands(*storage_, *state_machine_);
   if (options_.commit_marks) exchange_commit_marks();
   // After a restart the server has a backlog of handshakes, and a cold election waits for this replica's requests.
   for (const auto& member : storage_->get_membership().members()) endpoint_.prioritize_peer(member.address());

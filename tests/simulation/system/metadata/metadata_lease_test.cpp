@@ -300,6 +300,31 @@ TEST_F(LateSessionTest, ASecondFailoverDoesNotRestartTheWaitForReadLeases) {
   EXPECT_LT(get_simulated_time() - election_time, 3300ms);
 }
 
+// The parameter is the phase of the restart, relative to the replicas' periodic storing of their applied indexes.
+class RestartedLeaderTest : public LateSessionTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Phases, RestartedLeaderTest, testing::Range(0, 8));
+
+TEST_P(RestartedLeaderTest, ItDoesNotRestartTheWaitForReadLeases) {
+  stop_renewals();
+  get_simulator().run_for(2s + GetParam() * 125ms);
+  const ServerId leader_id = cluster.find_leader(get_raft_group_of_shard(0));
+  cluster.crash_server(leader_id);
+  // Meanwhile the followers store that they have applied the last record of the late sessions.
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id)
+    get_simulator().set_host_isolated(cluster.get_server(id).host, true);
+  get_simulator().run_for(3s);
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.crash_server(id);
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+    get_simulator().set_host_isolated(cluster.get_server(id).host, false);
+    if (id != leader_id) cluster.begin_server_start(id);
+  }
+  EXPECT_TRUE(first.call<proto::GetShardStatistics>(kRootInode, {}).is_ok());
+  const TimePoint election_time = get_simulated_time();
+  EXPECT_TRUE(first.wait(start_create(first, "new")).is_ok());
+  EXPECT_LT(get_simulated_time() - election_time, 1500ms);
+}
+
 TEST_F(LateSessionTest, ASessionThatIsRenewedLateKeepsItsReadLeasesForAWholeTerm) {
   stop_renewals();
   get_simulator().run_for(2s);
@@ -448,6 +473,51 @@ TEST_F(MetadataLeaseTest, ALockWaiterProceedsAfterAnUnlockOrTheHoldersExpiry) {
   EXPECT_FALSE(second.wait(waiter)->has_conflict());
   second.is_renewing = false;
   EXPECT_FALSE(first.wait(start_lock(first, proto::FileLock::EXCLUSIVE, 10'000))->has_conflict());
+}
+
+TEST_F(MetadataLeaseTest, EachLockWaiterCostsAConstantNumberOfLogEntries) {
+  constexpr uint64_t kWaiterCount = 200;
+  const auto get_log_index = [&] { return first.call<proto::RenewSession>(file_id, {})->orphan_mark(); };
+  const uint64_t first_index = get_log_index();
+  uint64_t holder_count = 0;
+  for (uint64_t owner = 1; owner <= kWaiterCount; ++owner) {
+    second.spawn([&, owner]() -> Task<> {
+      proto::SetLock::Request request;
+      request.set_inode_id(file_id);
+      request.set_wait_ms(30'000);
+      request.mutable_lock()->set_is_flock(true);
+      request.mutable_lock()->set_owner(owner);
+      for (const auto type : {proto::FileLock::EXCLUSIVE, proto::FileLock::UNLOCKED}) {
+        request.mutable_lock()->set_type(type);
+        const auto response = co_await second.send<proto::SetLock>(file_id, request);
+        EXPECT_TRUE(response.is_ok() && !response->has_conflict());
+      }
+      ++holder_count;
+    });
+  }
+  ASSERT_TRUE(get_simulator().run_until([&] { return holder_count == kWaiterCount; }, 30s));
+  EXPECT_LT(get_log_index() - first_index, 4 * kWaiterCount);
+}
+
+TEST_F(MetadataLeaseTest, TheUpgradeOfASharedLockOvertakesAWaiterThatItBlocks) {
+  const auto start_record_lock = [&](uint64_t owner, proto::FileLock::Type type) {
+    proto::SetLock::Request request;
+    request.set_inode_id(file_id);
+    request.set_wait_ms(30'000);
+    request.mutable_lock()->set_type(type);
+    request.mutable_lock()->set_owner(owner);
+    request.mutable_lock()->mutable_range()->set_end(1);
+    const auto response = first.start<proto::SetLock>(file_id, request);
+    get_simulator().run_for(500ms);
+    return response;
+  };
+  for (const uint64_t owner : {1, 2}) ASSERT_TRUE(start_record_lock(owner, proto::FileLock::SHARED).is_ready());
+  const auto waiter = start_record_lock(3, proto::FileLock::EXCLUSIVE);
+  const auto upgrade = start_record_lock(1, proto::FileLock::EXCLUSIVE);
+  EXPECT_FALSE(upgrade.is_ready());
+  start_record_lock(2, proto::FileLock::UNLOCKED);
+  EXPECT_TRUE(upgrade.is_ready());
+  EXPECT_FALSE(waiter.is_ready());
 }
 
 TEST_F(MetadataLeaseTest, AContendedDirectoryStopsGrantingLeasesUntilItIsQuiet) {
