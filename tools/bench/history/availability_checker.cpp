@@ -53,6 +53,22 @@ std::map<std::pair<ClientId, uint64_t>, TimePoint> find_open_times(const History
   return times;
 }
 
+// Whether `operation` is the first sync of its file after one through another handle has timed out. The writes were
+// then lost after that call, and no call has reported it. The earlier failure is checked by itself.
+bool may_report_earlier_loss(const History& history, const Operation& operation) {
+  if (operation.type != OperationType::kSync || operation.error != EIO) return false;
+  const Operation* previous = nullptr;
+  for (const Operation& other : history.operations) {
+    if (other.type != OperationType::kSync || other.client != operation.client || other.inode != operation.inode ||
+        other.end_time >= operation.end_time) {
+      continue;
+    }
+    if (previous == nullptr || other.end_time > previous->end_time) previous = &other;
+  }
+  return previous != nullptr && previous->error == EIO && previous->handle != operation.handle &&
+         previous->end_time - previous->start_time >= kMinTimeout;
+}
+
 // Returns how long `operation` may wait for the leases of other clients that fail one after the other: one session term
 // for each, but only while the leases of one of them can still be in force.
 Duration get_max_lease_wait(const History& history, const Operation& operation) {
@@ -117,7 +133,7 @@ std::vector<Violation> check_availability(const History& history, const LatencyL
         return demand.is_needed_by_others(operation.client, outage.start_time,
                                           std::min(outage.end_time, operation.end_time) + kRecoveryTime);
       });
-      if (is_failure_allowed) continue;
+      if (is_failure_allowed || may_report_earlier_loss(history, operation)) continue;
       const char* summary = operation.has_returned() ? "an operation failed" : "an operation never returned";
       violations.push_back(make_violation("P3", summary, {&operation}));
     } else if (operation.end_time - operation.start_time > limits.read) {
