@@ -224,7 +224,7 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         return matches if detail else list(matches)
 
     def modified(self, path: str) -> datetime.datetime:
-        return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.UTC)
+        return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.timezone.utc)
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
         if truncate or not self.exists(path):

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "admin/fault_list.h"
+#include "common/transient_error.h"
 
 namespace dcfs {
 namespace {
@@ -30,6 +31,8 @@ std::map<Address, std::string> name_possible_voters(const ClusterMap& map,
 }  // namespace
 
 Task<Status> explain_manager_failure(ClientRuntime& client, Status failure) {
+  // The probes name a server of another release.
+  if (!is_transient_error(failure.get_code()) && failure.get_code() != ErrorCode::kUnsupported) co_return failure;
   ClusterClient& cluster = client.get_cluster();
   const auto names = name_possible_voters(cluster.get_map(), client.get_config().servers);
   std::vector<Task<Result<proto::DescribeServer::Response>>> probes;

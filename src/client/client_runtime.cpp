@@ -9,12 +9,13 @@
 #include "cluster/peer_connector.h"
 #include "common/descriptor_limit.h"
 #include "common/log.h"
+#include "common/timeouts.h"
+#include "common/transient_error.h"
 
 namespace dcfs {
 namespace {
 
 constexpr Duration kMapTimeout = 4s;
-constexpr Duration kRootTimeout = 20s;
 
 // Among many clients, a library client connects only on demand, because a host can have hundreds of them.
 Task<> keep_servers_connected(ClusterClient& cluster, const bool& is_mount,
@@ -116,14 +117,15 @@ void ClientRuntime::set_pausing(bool is_pausing) {
 
 Task<Status> ClientRuntime::start_file_system() {
   // A job starts worker processes at any time, so connecting outlasts an outage as other calls do.
-  for (const TimePoint deadline = get_time() + config_.file_system.io_timeout_extension;;) {
+  cluster_->set_io_timeout_extension(config_.file_system.io_timeout_extension);
+  for (const TimePoint deadline = get_time() + cluster_->get_outage_timeout();;) {
     const Status status = co_await cluster_->wait_for_map(kMapTimeout);
     if (status.is_ok()) break;
-    if (status.get_code() != ErrorCode::kUnreachable || get_time() >= deadline) co_return status;
+    if (!is_transient_error(status.get_code()) || get_time() >= deadline) co_return status;
     DCFS_LOG_WARNING("{}; retrying until io_timeout", status.get_message());
   }
   create_file_system();
-  co_return co_await file_system_->connect(kRootTimeout);
+  co_return co_await file_system_->connect(timeouts::kNoProgressTimeout);
 }
 
 void ClientRuntime::create_file_system() {

@@ -56,7 +56,10 @@ struct FileSystem::Components : client::SessionObserver {
         stripe_ids(sessions),
         write_scheduler(stripe_writer, space_credit, stripe_ids, get_memory_share(options, kWriteShare)),
         reader(stripe_reader, metadata, metadata_cache, get_memory_share(options, kDataCacheShare)),
-        files({sessions, metadata, stripe_ids, write_scheduler}) {}
+        files({sessions, metadata, stripe_ids, write_scheduler}) {
+    cluster.set_io_timeout_extension(options.io_timeout_extension);
+    stripe_reader.set_credential_check([this] { return sessions.check_credential(); });
+  }
 
   void handle_recall(const proto::Recall& recall) override {
     metadata_cache.handle_recall(recall.inode_id(), recall.order());

@@ -124,6 +124,8 @@ TimePoint ClusterClient::get_last_election_wait_time() const {
                    relay_ ? relay_->get_last_election_wait_time() : TimePoint::min()});
 }
 
+Duration ClusterClient::get_outage_timeout() const { return timeouts::kNoProgressTimeout + io_timeout_extension_; }
+
 void ClusterClient::update_relay(const Address& map_server) {
   if (estimated_client_count_ == 0) return;
   if (!relay_) {

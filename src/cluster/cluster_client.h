@@ -76,6 +76,9 @@ class ClusterClient {
   // After a power cut, an election can wait for a paused voter for most of timeouts::kNoProgressTimeout. It ends in a
   // bounded time, so timeouts that fail a call or revoke a lease count from when this executor last knew of one.
   TimePoint get_last_election_wait_time() const;
+  // How long a call without a session waits for a cluster that does not answer. A FileSystem sets it from io_timeout.
+  Duration get_outage_timeout() const;
+  void set_io_timeout_extension(Duration extension) { io_timeout_extension_ = extension; }
   // By this executor's own searches, so that servers do not keep repeating each other's reports.
   bool is_manager_election_waiting() const { return locator_.is_election_waiting(kManagerRaftGroup); }
   // Calls the leader of `raft_group`. Finds it, and retries after kNotLeader, kUnreachable, kUnavailable and a
@@ -167,6 +170,7 @@ class ClusterClient {
   std::unique_ptr<GroupLoader> group_loader_;  // Null unless the first map omitted groups.
   std::unique_ptr<RelayClient> relay_;         // Null until a server has counted this process as a client.
   uint64_t estimated_client_count_ = 0;
+  Duration io_timeout_extension_{};
   TaskScope scope_;
   Mailbox mailbox_;
 };

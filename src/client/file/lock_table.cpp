@@ -42,7 +42,6 @@ Task<LockTable::LockResult> LockTable::set_lock(proto::SetLock::Request request)
 Task<LockTable::LockResult> LockTable::send_request(proto::SetLock::Request request, LockHolder holder,
                                                     std::weak_ptr<void> waiter) {
   ShardSession& session = sessions_.get_session(request.inode_id());
-  const Duration timeout = kOperationTimeout + std::chrono::milliseconds(request.wait_ms());
   const uint64_t incarnation = session.get_incarnation();
   const proto::FileLock& lock = request.lock();
   const OwnerKey key{request.inode_id(), lock.owner(), lock.is_flock()};
@@ -59,7 +58,7 @@ Task<LockTable::LockResult> LockTable::send_request(proto::SetLock::Request requ
     if (lock.type() != proto::FileLock::UNLOCKED && !request.test_only())
       DCFS_CO_RETURN_IF_ERROR(co_await session.announce_pause());
     fencing_count = session.get_fencing_count();
-    auto result = co_await session.mutate<proto::SetLock>(request, timeout, guard);
+    auto result = co_await session.mutate<proto::SetLock>(request, kOperationTimeout, guard);
     locks.may_have_other_locks |= !result.is_ok() || fencing_count != session.get_fencing_count();
     DCFS_CO_ASSIGN_OR_RETURN(response, std::move(result));
     if (incarnation != session.get_incarnation()) {

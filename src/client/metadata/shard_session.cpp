@@ -98,12 +98,20 @@ Task<Status> ShardSession::announce_pause() {
   co_return Status();
 }
 
+bool ShardSession::follows_timeout(TimePoint start_time) const {
+  const auto follows = [&](TimePoint timeout_time, TimePoint silence_start, Duration min_silence) {
+    return start_time <= timeout_time + timeouts::kMinSilenceTimeout && timeout_time - min_silence >= silence_start;
+  };
+  // Some locks of the kernel span shards. Another shard's timeout counts only if this one has been silent as long.
+  return follows(last_timeout_time_, last_answer_time_, kRenewalTimeout) ||
+         follows(context_.last_timeout_time, std::max(last_answer_time_, opening_time_),
+                 kOperationTimeout + context_.timeout_extension - timeouts::kSessionTerm);
+}
+
 Task<Status> ShardSession::wait_for_renewal(Timeout timeout, bool accepts_late_renewal) {
   // After a failed request the kernel at once repeats it, or sends one that has waited for the same lock. Its system
   // call has used up its timeout, so it waits only as long as a shard that has just returned needs to answer.
-  const bool follows_timeout = last_timeout_time_ >= last_answer_time_ + kRenewalTimeout &&
-                               timeout.start_time <= last_timeout_time_ + timeouts::kMinSilenceTimeout;
-  if (follows_timeout && timeout.duration <= kOperationTimeout) {
+  if (follows_timeout(timeout.start_time) && timeout.duration <= kOperationTimeout) {
     timeout = {get_time(), std::min(timeout.duration, timeouts::kFailoverTime), /*is_extensible=*/false};
   }
   while (!is_valid() && !(accepts_late_renewal && valid_until_ >= timeout.start_time + kClientLeaseDuration)) {
@@ -180,6 +188,7 @@ Task<Status> ShardSession::close() {
 Task<> ShardSession::run() {
   while (true) {
     while (id_ == 0 && !is_requested_ && observer_.list_open_inodes(shard_).empty()) co_await renewal_needed_.wait();
+    opening_time_ = get_time();
     if (id_ == 0) co_await open_session();  // After an upgrade, the session of the previous program continues.
     if (!refusal_.is_ok()) co_return;
     is_requested_ = false;
@@ -187,6 +196,7 @@ Task<> ShardSession::run() {
     incarnation_tasks_.spawn(send_releases());
     co_await renew_session();
     if (id_ == 0) DCFS_LOG_WARNING("shard {} closed the session of this client", shard_);
+    opening_time_ = TimePoint::max();
     std::ignore = co_await end_incarnation();  // After a failure, the shard closes the session for its silence.
   }
 }
@@ -452,7 +462,7 @@ void ShardSession::add_unlisted_open_inodes(proto::RequestHeader& header) const 
 }
 
 Status ShardSession::record_timeout(const Status& cause) {
-  last_timeout_time_ = get_time();
+  context_.last_timeout_time = last_timeout_time_ = get_time();
   return make_unreachable_error(cause);
 }
 
@@ -482,6 +492,13 @@ Task<> SessionTable::set_pausing(bool is_pausing) {
   TaskScope calls;
   for (auto& [shard, session] : sessions_) calls.spawn(session.set_pausing(is_pausing));
   co_await calls.join();
+}
+
+Status SessionTable::check_credential() const {
+  for (const auto& [shard, session] : sessions_) {
+    if (session.get_refusal().get_code() == ErrorCode::kPermissionDenied) return session.get_refusal();
+  }
+  return {};
 }
 
 Task<Status> SessionTable::close_all() {

@@ -70,7 +70,8 @@ struct SessionContext {
   Duration timeout_extension;  // Added to the timeout of each call.
   StallDetector stall_detector;
   std::shared_ptr<RestartLog> restart_log = create_restart_log();
-  bool is_pausing = false;  // See FileSystem::set_pausing().
+  mutable TimePoint last_timeout_time = TimePoint::min();  // Of a call to any shard.
+  bool is_pausing = false;                                 // See FileSystem::set_pausing().
 };
 
 // Keeps a session with one shard: opens it on demand, renews it, receives its recalls, and closes it when it is idle.
@@ -119,6 +120,8 @@ class ShardSession {
   // Call it before taking a lock or buffering a write. If the client is pausing, it waits until the shard knows that.
   Task<Status> announce_pause();
   bool is_pause_announced() const { return is_pause_announced_; }
+  // Returns the shard's error while it denies this client a session.
+  const Status& get_refusal() const { return refusal_; }
   // Returns an error if the shard has been silent for kOperationTimeout, all of it after `start`.
   Status check_reachable(TimePoint start) const;
   // Drops the read leases if `term` is new.
@@ -314,6 +317,8 @@ class ShardSession {
   void update_restart_record() const;
   void request_renewal();
   void extend_validity(TimePoint send_time);
+  // True if a call that began at `start_time` may have waited behind one that has timed out in this shard's outage.
+  bool follows_timeout(TimePoint start_time) const;
   // A late renewal does not make the session valid, but shows that it was open after `timeout.start_time`.
   Task<Status> wait_for_renewal(Timeout timeout, bool accepts_late_renewal);
   Duration get_remaining_time(Timeout timeout, TimePoint last_progress_time) const;
@@ -348,6 +353,7 @@ class ShardSession {
   uint64_t read_revocation_count_ = 0;     // The `revocation_count` of its latest renewal.
   TimePoint valid_until_ = TimePoint::min();
   TimePoint last_timeout_time_ = TimePoint::min();
+  TimePoint opening_time_ = TimePoint::max();      // Since when it has called the shard without a break.
   TimePoint last_answer_time_ = TimePoint::min();  // Of a leader whose log advances.
   std::vector<InodeId> listed_inodes_;  // Open by both the last answered renewal and the one in flight. Ascending.
   bool is_listing_due_ = false;         // The next renewal does not wait for its interval.
@@ -388,6 +394,8 @@ class SessionTable {
   TimePoint get_next_expiry_time() const;
   Task<> set_pausing(bool is_pausing);
   bool is_pausing() const { return context_.is_pausing; }
+  // Returns an error while any shard denies this client's credential.
+  Status check_credential() const;
   Task<Status> close_all();
 
  private:

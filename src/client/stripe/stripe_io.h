@@ -42,6 +42,8 @@ class StripeReader {
   bool is_overdue(StripeId stripe, TimePoint progress_time) const;
   // Shortens the timeout of the next reads of `stripe`, which has lost more pieces than it has parity.
   void record_unavailability(StripeId stripe);
+  // While `check` returns an error, a read whose attempt has failed ends with that error instead of trying again.
+  void set_credential_check(std::function<Status()> check) { check_credential_ = std::move(check); }
 
  private:
   // Returns whether the map has become as new as those of the servers of `drives`.
@@ -53,6 +55,7 @@ class StripeReader {
 
   ClusterClient& cluster_;
   std::shared_ptr<DriveMonitor> monitor_;
+  std::function<Status()> check_credential_;
   HedgePolicy hedge_policy_;
   PieceReporter reporter_;
   // Separate, so that a small read does not wait behind large ones.

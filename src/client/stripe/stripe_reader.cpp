@@ -128,6 +128,7 @@ Task<Result<BufferChain>> StripeReader::read_range(const proto::Stripe& stripe, 
       if (group->version() != group_version && !has_timed_out()) continue;
     }
 
+    if (check_credential_) DCFS_CO_RETURN_IF_ERROR(check_credential_());
     const ErrorCode code = failure.get_code();
     const bool is_conclusive = code == ErrorCode::kNotFound || code == ErrorCode::kCorruption;
     // The backoff precedes the timeout check, because an attempt that starts overdue fails without a cause.

@@ -30,7 +30,7 @@ Task<Result<std::vector<TrashClient::Entry>>> TrashClient::list_entries(VolumeId
   const uint32_t user_id = identity_.make_trash_user().user_id();
   while (true) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto page, co_await call_shard_leader<proto::ListTrash>(
-                                                  cluster_, kRootShard, request, timeouts::kNoProgressTimeout));
+                                                  cluster_, kRootShard, request, cluster_.get_outage_timeout()));
     if (page.entries().empty()) break;
     for (const Entry& entry : page.entries()) {
       request.set_after_id(entry.id());
@@ -58,7 +58,7 @@ Task<Status> TrashClient::start_purge(VolumeId volume_id, std::string id) {
   request.set_id(std::move(id));
   *request.mutable_user() = identity_.make_trash_user();
   co_return (co_await call_shard_leader<proto::PurgeTrashEntry>(cluster_, kRootShard, std::move(request),
-                                                                timeouts::kNoProgressTimeout))
+                                                                cluster_.get_outage_timeout()))
       .get_status();
 }
 

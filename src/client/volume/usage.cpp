@@ -3,7 +3,6 @@
 #include <unordered_set>
 
 #include "client/volume/volume_calls.h"
-#include "common/timeouts.h"
 
 namespace dcfs {
 namespace {
@@ -97,7 +96,7 @@ class TreeWalker {
   template <typename Method>
   Task<typename Method::Response> call_shard(ShardId shard_id, Method::Request request) {
     auto response =
-        co_await call_shard_leader<Method>(cluster_, shard_id, std::move(request), timeouts::kNoProgressTimeout);
+        co_await call_shard_leader<Method>(cluster_, shard_id, std::move(request), cluster_.get_outage_timeout());
     if (response.is_ok()) co_return *std::move(response);
     failure_ = response.get_status().add_context(fmt::format("metadata shard {}", shard_id));
     co_return typename Method::Response();

@@ -8,7 +8,7 @@ namespace {
 
 template <typename Method>
 Task<Result<typename Method::Response>> call_root_shard(ClusterClient& cluster, typename Method::Request request) {
-  return call_shard_leader<Method>(cluster, kRootShard, std::move(request), timeouts::kNoProgressTimeout);
+  return call_shard_leader<Method>(cluster, kRootShard, std::move(request), cluster.get_outage_timeout());
 }
 
 }  // namespace

@@ -80,6 +80,19 @@ def test_calls_outlast_a_power_cycle_and_killed_processes_exit(cluster):
     assert (other_mount / "directory/new").read_bytes() == data
 
 
+def test_connecting_outlasts_a_restart_by_default(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5)
+    client_class = import_package().Client
+    cluster.kill_servers(*range(5))
+    with ThreadPoolExecutor() as executor:
+        connection = executor.submit(client_class, cluster.config)
+        time.sleep(6)
+        cluster.run_cluster_command("up")
+        with connection.result() as client:
+            assert client.listdir("/") == []
+
+
 def test_an_invalid_io_timeout_is_named(cluster, tmp_path):
     result = cluster.run_client_command("mount", "-o", "io_timeout=5s", tmp_path, check=False)
     assert "io_timeout: '5s' is neither 'unlimited' nor a duration of at least 30" in result.stderr

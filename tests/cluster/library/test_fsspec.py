@@ -48,6 +48,12 @@ def test_fsspec_operations(cluster, file_system, tmp_path):
         file_system.ls("/data")
 
 
+def test_modified_needs_nothing_of_python_3_11(file_system, monkeypatch):
+    monkeypatch.delattr("datetime.UTC", raising=False)
+    file_system.pipe_file("/file", b"")
+    assert file_system.modified("/file").timestamp() == pytest.approx(file_system.info("/file")["mtime"], abs=1e-3)
+
+
 def test_mv_accepts_patterns_and_lists(file_system):
     file_system.makedirs("/run/tree/inner")
     file_system.pipe({f"/run/{name}": name.encode() for name in ("a.pt", "b.pt", "c", "d", "e[1]", "tree/inner/c")})

@@ -65,6 +65,14 @@ def test_a_team_uses_only_its_volumes_until_its_revocation(cluster):
     wait_until(lambda: os.path.exists(root / "own/file"))
 
 
+def test_a_refused_command_reports_no_outage(cluster):
+    config = cluster.directory / "team/client.toml"
+    cluster.run_client_command("volume create", "own")
+    cluster.run_client_command("credential create", "team", "--dir", config.parent, "--volume", "own:rw")
+    result = run_dcfs("events", "--config", config, check=False)
+    assert result.returncode != 0 and "ListEvents" in result.stderr and "quorum" not in result.stderr, result.stderr
+
+
 def test_squashed_root_acts_as_nobody(cluster):
     cluster.run_client_command("volume create", "own")
     volume = cluster.mount() / "own"

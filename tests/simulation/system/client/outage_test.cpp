@@ -1,4 +1,5 @@
 #include "client/io_timeout.h"
+#include "client/volume/usage.h"
 #include "simulation/system/support/fault_fixture.h"
 
 namespace dcfs {
@@ -23,6 +24,7 @@ class OutageTest : public testing::TestWithParam<uint64_t> {
     const FileHandle write_handle = writer.create("1").handle;
     TestClient& creator = add_client();
     TestClient& capacity_client = add_client();
+    TestClient& usage_client = add_client();
     const Buffer written_data = cluster.declare_file(kFileSize);
     const Buffer created_data = cluster.declare_file(kFileSize);
     ASSERT_EQ(reader.read(read_handle, kFileSize / 2, 1).size(), 1);
@@ -41,6 +43,9 @@ class OutageTest : public testing::TestWithParam<uint64_t> {
     });
     start_call(capacity_client, "get_capacity",
                [](FileSystem& files) -> Task<Status> { co_return (co_await files.get_capacity()).get_status(); });
+    start_call(usage_client, "measure_usage", [&usage_client](FileSystem&) -> Task<Status> {
+      co_return (co_await measure_usage(*usage_client.get_client().cluster, kRootInode)).get_status();
+    });
   }
 
   void start_call(TestClient& client, const std::string& name, const auto& function) {
@@ -77,6 +82,66 @@ TEST_P(OutageTest, CallsFailShortlyBeforeALimitedTimeout) {
   cluster.run_for(105s);
   EXPECT_TRUE(results.empty());
   expect_results(EIO, 15s);
+}
+
+class OutageDeadlineTest : public testing::Test {
+ protected:
+  void cut_power() {
+    for (ServerId id = 0; id < cluster_.get_server_count(); ++id) cluster_.crash_server(id);
+  }
+
+  SimulatedCluster cluster_{make_small_stripe_options(1)};
+  Simulator& simulator_ = cluster_.get_simulator();
+  TestClient client_{cluster_};
+};
+
+TEST_F(OutageDeadlineTest, AWaitForALockFailsWithinTheTimeout) {
+  proto::SetLock::Request request;
+  request.set_inode_id(client_.create("file").attributes.inode_id());
+  request.set_wait_ms(10'000);
+  request.mutable_lock()->set_is_flock(true);
+  request.mutable_lock()->set_type(proto::FileLock::EXCLUSIVE);
+  ASSERT_TRUE(client_.run([&](FileSystem& files) { return files.set_lock(request); }).is_ok());
+  request.mutable_lock()->set_owner(1);
+  Status status;
+  client_.spawn([&](FileSystem& files) -> Task<> { status = (co_await files.set_lock(request)).get_status(); });
+  simulator_.run_for(1s);
+  cut_power();
+  simulator_.run_for(30s);
+  EXPECT_EQ(status.to_errno(), EIO);
+}
+
+// As the kernel does with renames between directories.
+TEST_F(OutageDeadlineTest, CallsThatRunInTurnShareOneTimeoutAcrossShards) {
+  std::map<ShardId, InodeId> directories;
+  for (int count = 0; directories.size() < 3; ++count) {
+    const InodeId directory = client_.make_directory(std::to_string(count));
+    if (directories.try_emplace(get_owner_shard(directory), directory).second)
+      client_.create("file", kWritable, directory);
+  }
+  cut_power();
+  const TimePoint start_time = simulator_.get_time();
+  for (const auto& [shard, directory] : directories) EXPECT_EQ(client_.remove("file", directory).to_errno(), EIO);
+  EXPECT_LT(simulator_.get_time() - start_time, 30s);
+}
+
+TEST(ConsecutiveWriterCrashTest, AQueryDoesNotWaitForAWriterThatCrashesAfterItsAnswer) {
+  SimulatedCluster cluster;
+  Simulator& simulator = cluster.get_simulator();
+  TestClient first_writer(cluster), second_writer(cluster), first_reader(cluster), second_reader(cluster);
+  const CreatedFile file = first_writer.create("file");
+  const InodeId inode = file.attributes.inode_id();
+  const FileHandle handle = second_writer.open(inode, kWritable);
+  ASSERT_TRUE(second_writer.write(handle, kGiB, "second").is_ok());
+  ASSERT_TRUE(first_writer.write(file.handle, 0, "first").is_ok());
+  cluster.crash_client(first_writer.get_client());
+  first_reader.spawn([&](FileSystem& files) -> Task<> { EXPECT_TRUE((co_await files.get_attributes(inode)).is_ok()); });
+  simulator.run_for(200ms);
+  const TimePoint start_time = simulator.get_time();
+  simulator.schedule_event(start_time + 2s, [&] { cluster.crash_client(second_writer.get_client()); });
+  EXPECT_EQ(second_reader.get_attributes(inode).size(), kGiB + 6);
+  EXPECT_GT(simulator.get_time() - start_time, 2s);
+  EXPECT_LT(simulator.get_time() - start_time, 3200ms);
 }
 
 TEST(IoTimeoutTest, AcceptsOnlyDurationsFromTheDefaultUp) {

@@ -250,5 +250,20 @@ TEST_F(CredentialTest, ARestoreRevivesNoRevokedKey) {
   EXPECT_NE(read_own_file(revoked), ErrorCode::kOk);
 }
 
+TEST_F(CredentialTest, ARevocationEndsAReadThatIsFetchingPieces) {
+  SimulatedClient& team = add_team("team", {"own:ro"});
+  const FileHandle handle = *cluster.run(team, [&] { return team.file_system->open(own_file, {}); });
+  cluster.set_drives_reachable(team, false);
+  std::optional<ErrorCode> code;
+  team.process->run_function([&] {
+    team.scope->spawn([&]() -> Task<> { code = (co_await team.file_system->read(handle, 0, 100'000)).get_code(); });
+  });
+  run_for(100ms);
+  ASSERT_TRUE(update_team("team", /*revokes=*/true).is_ok());
+  cluster.set_drives_reachable(team, true);
+  run_for(2s);
+  EXPECT_EQ(code, ErrorCode::kPermissionDenied);
+}
+
 }  // namespace
 }  // namespace dcfs
