@@ -1,5 +1,7 @@
 #include "client/file/open_file_table.h"
 
+#include <deque>
+
 #include <sys/stat.h>
 
 #include "client/file/file_attributes.h"
@@ -344,9 +346,17 @@ Task<Status> OpenFileTable::commit_before_pause() {
 }
 
 Task<Status> OpenFileTable::release_clean_leases() {
-  std::vector<std::shared_ptr<OpenFile>> releasing_files;
-  for (const auto& [inode, entry] : files_) {
-    std::shared_ptr<OpenFile> file = entry.lock();
+  // The caller may cancel it, and the commits of writes and recalls must not queue behind the remaining files.
+  constexpr size_t kMaxReleasingFileCount = 256;
+  std::deque<std::shared_ptr<OpenFile>> releasing_files;
+  for (auto entry = files_.begin(); entry != files_.end();) {
+    const InodeId inode = entry->first;
+    std::shared_ptr<OpenFile> file = entry->second.lock();
+    if (releasing_files.size() == kMaxReleasingFileCount) {
+      DCFS_CO_RETURN_IF_ERROR(co_await releasing_files.front()->pipeline.wait_for_release());
+      releasing_files.pop_front();
+    }
+    entry = files_.upper_bound(inode);
     if (!file->session.is_valid() || !file->pipeline.is_empty() || file->range_locks.contains(is_any_range_lock) ||
         file->leases.is_acquiring() || pages_.overlaps(inode, kWholeFile, LeaseKind::kWrite) ||
         !file->get_possibly_dirty_pages().is_empty()) {

@@ -408,6 +408,7 @@ bool MetadataClient::try_queue_release(InodeId inode, const proto::LeaseOrder& o
 Task<Result<proto::Changes>> MetadataClient::commit(proto::Commit::Request request,
                                                     std::weak_ptr<AttributeChange> change) {
   ShardSession& session = sessions_.get_session(request.inode_id());
+  const Semaphore::Permit permit = co_await session.admit_commit();
   std::optional<MetadataCache::Bypass> bypass;
   if (const auto included = change.lock(); included && session.has_feature(features::kAttributeChangeInCommit)) {
     bypass.emplace(cache_, request.inode_id());

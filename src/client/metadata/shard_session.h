@@ -136,6 +136,8 @@ class ShardSession {
   // Keeps the stripe id ranges from `first_id` on open, and the write leases on `inode` in spite of a recall, for as
   // long as the client's writes advance.
   Pin pin_writes(InodeId inode, StripeId first_id);
+  // A shard serves requests in order, so the commits of one client's many files must wait here and not there.
+  Task<Semaphore::Permit> admit_commit() { return running_commits_.acquire(); }
   // For a change inside another request. No renewal extends this deadline.
   proto::RequestDeadline make_fixed_deadline(MutationGuard guard);
   bool has_feature(Feature feature) const { return context_.cluster.get_map().has_feature(feature); }
@@ -301,6 +303,7 @@ class ShardSession {
   }
 
   static constexpr Duration kRetryDelay = 50ms;
+  static constexpr uint64_t kMaxRunningCommitCount = 512;
 
   Task<> run();
   Task<> open_session();
@@ -373,6 +376,7 @@ class ShardSession {
   std::vector<proto::Recall> queued_releases_;
   TimePoint release_deadline_ = TimePoint::max();
 
+  Semaphore running_commits_{kMaxRunningCommitCount};
   Condition validity_changed_;
   Condition renewal_needed_;
   Condition release_queued_;
