@@ -21,6 +21,8 @@ uint64_t raise_descriptor_limit() {
   return get_limit().rlim_cur;
 }
 
+uint64_t get_descriptor_limit() { return get_limit().rlim_cur; }
+
 std::string describe_descriptor_limit() {
   return fmt::format("the process has reached its limit of {} open files: raise `ulimit -n` or LimitNOFILE",
                      get_limit().rlim_cur);

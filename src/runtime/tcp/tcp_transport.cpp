@@ -72,6 +72,20 @@ std::unique_ptr<Connection> create_connection(std::unique_ptr<TlsStream> stream,
   return std::make_unique<TcpConnection>(std::move(stream), peer_role, own_hello.traffic_class);
 }
 
+// The last descriptors of a server are for its stores, its drives and other servers. Only the first half of them may be
+// used by accepted connections, and none by those of clients.
+enum class DescriptorUse { kClients, kServers, kFiles };
+
+// The kernel assigns the lowest free number, so all descriptors below that of `socket` were in use.
+DescriptorUse classify_descriptor(const Socket& socket) {
+  constexpr uint64_t kMaxReservedCount = 8192;
+  const uint64_t limit = get_descriptor_limit();
+  const uint64_t reserved_count = std::min(limit / 4, kMaxReservedCount);
+  const auto descriptor = static_cast<uint64_t>(socket.get_descriptor());
+  if (descriptor < limit - reserved_count) return DescriptorUse::kClients;
+  return descriptor < limit - reserved_count / 2 ? DescriptorUse::kServers : DescriptorUse::kFiles;
+}
+
 class TcpListener : public Listener {
  public:
   TcpListener(Address address, std::unique_ptr<Socket> socket, const SecurityOptions& options,
@@ -89,7 +103,11 @@ class TcpListener : public Listener {
     while (true) {
       Semaphore::Permit permit = co_await handshake_slots_.acquire();
       Result<std::unique_ptr<Socket>> socket = co_await socket_->accept();
-      if (socket.is_ok()) {
+      if (socket.is_ok() && classify_descriptor(**socket) == DescriptorUse::kFiles) {
+        log_refusal();
+        socket->reset();
+        co_await yield_if_due();
+      } else if (socket.is_ok()) {
         scope_.spawn(admit_connection(std::move(*socket), std::move(permit)));
       } else {
         DCFS_LOG_WARNING("listener {}: {}", address_, socket.get_status().get_message());
@@ -142,14 +160,25 @@ class TcpListener : public Listener {
                 error.to_string());
   }
 
+  void log_refusal() {
+    if (get_time() < next_refusal_warning_time_) return;
+    next_refusal_warning_time_ = get_deadline(kWarningInterval);
+    DCFS_LOG_WARNING("listener {} refuses new clients: {}", address_, describe_descriptor_limit());
+  }
+
   // `stream` owns the socket during the handshake.
   Task<Result<std::unique_ptr<Connection>>> authenticate_peer(std::unique_ptr<Socket> socket,
                                                               std::unique_ptr<TlsStream>& stream) {
     const HandshakeScheduler::HandshakeId id = co_await handshakes_.start_handshake();
     if (socket->has_peer_closed()) co_return make_closed_error();
+    const DescriptorUse descriptor_use = classify_descriptor(*socket);
     stream = std::make_unique<TlsStream>(std::move(socket), options_.credential, TlsStream::Side::kAccepting);
     DCFS_CO_ASSIGN_OR_RETURN(const PeerIdentity peer, co_await stream->run_handshake(handshakes_, id));
     const Result<Hello> peer_hello = co_await receive_hello(*stream);
+    if (peer.role <= Role::kClient && descriptor_use != DescriptorUse::kClients) {
+      log_refusal();
+      co_return Status(ErrorCode::kUnavailable, describe_descriptor_limit());
+    }
     // Even an unsupported hello is answered, so that the peer can report both versions.
     Hello own_hello = peer_hello.is_ok() ? options_.make_hello(peer_hello->traffic_class) : Hello();
     own_hello.offers_records &= peer_hello.is_ok() && peer_hello->offers_records;
@@ -171,6 +200,7 @@ class TcpListener : public Listener {
   HandshakeScheduler& handshakes_;
   AcceptFunction on_accept_;
   TimePoint next_warning_time_;
+  TimePoint next_refusal_warning_time_;
   std::set<std::string> authenticated_hosts_;
   Semaphore handshake_slots_{kMaxConcurrentHandshakes};
   TaskScope scope_;

@@ -527,6 +527,25 @@ TEST_F(TcpTransportTest, TheDescriptorLimitIsRaisedAndNamedInErrors) {
   });
 }
 
+TEST_F(TcpTransportTest, ClientsCannotTakeTheLastDescriptors) {
+  loop_.run_task([&]() -> Task<> {
+    const auto server = start_server();
+    Node client(load("client"), false);
+    Node peer(load("server"), false);
+    rlimit original_limit{};
+    getrlimit(RLIMIT_NOFILE, &original_limit);
+    const rlimit limit{512, original_limit.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &limit);
+    std::vector<int> descriptors;
+    while (descriptors.empty() || descriptors.back() < 400) descriptors.push_back(dup(STDERR_FILENO));
+    EXPECT_EQ((co_await call(client)).get_code(), ErrorCode::kUnreachable);
+    EXPECT_TRUE((co_await call(peer)).is_ok());
+    for (const int descriptor : descriptors) close(descriptor);
+    setrlimit(RLIMIT_NOFILE, &original_limit);
+    EXPECT_TRUE((co_await call_as("client")).is_ok());
+  });
+}
+
 TEST_F(TcpTransportTest, ListenErrorsNameTheAddress) {
   loop_.run_function([&] {
     const auto server = start_server();
