@@ -42,7 +42,6 @@ Task<LockTable::LockResult> LockTable::set_lock(proto::SetLock::Request request)
 Task<LockTable::LockResult> LockTable::send_request(proto::SetLock::Request request, LockHolder holder,
                                                     std::weak_ptr<void> waiter) {
   ShardSession& session = sessions_.get_session(request.inode_id());
-  const Duration timeout = kOperationTimeout + std::chrono::milliseconds(request.wait_ms());
   const uint64_t incarnation = session.get_incarnation();
   const proto::FileLock& lock = request.lock();
   const OwnerKey key{request.inode_id(), lock.owner(), lock.is_flock()};
@@ -56,8 +55,10 @@ Task<LockTable::LockResult> LockTable::send_request(proto::SetLock::Request requ
   proto::SetLock::Response response;
   // A revocation may have overtaken the response. Setting the lock again is harmless if it has not.
   for (std::optional<uint64_t> fencing_count; fencing_count != session.get_fencing_count();) {
+    if (lock.type() != proto::FileLock::UNLOCKED && !request.test_only())
+      DCFS_CO_RETURN_IF_ERROR(co_await session.announce_pause());
     fencing_count = session.get_fencing_count();
-    auto result = co_await session.mutate<proto::SetLock>(request, timeout, guard);
+    auto result = co_await session.mutate<proto::SetLock>(request, kOperationTimeout, guard);
     locks.may_have_other_locks |= !result.is_ok() || fencing_count != session.get_fencing_count();
     DCFS_CO_ASSIGN_OR_RETURN(response, std::move(result));
     if (incarnation != session.get_incarnation()) {
@@ -187,12 +188,19 @@ Status LockTable::check_not_lost(const OwnerKey& key) const {
 }
 
 Result<TimePoint> LockTable::get_expiry_time(const Caller& caller, TimePoint start_time, TimePoint horizon) const {
-  const auto is_callers = [&](const LockHolder& holder) { return !caller.holds_lock || caller.holds_lock(holder); };
+  bool is_undecided = false;
+  const auto may_be_callers = [&](const LockHolder& holder) {
+    const std::optional<bool> holds_lock = caller.holds_lock ? caller.holds_lock(holder) : true;
+    is_undecided = !holds_lock.has_value();
+    return holds_lock.value_or(true);
+  };
   for (const auto& [key, holder] : lost_locks_) {
-    if (is_callers(holder)) return make_lock_loss_error(holder.inode);
+    if (!may_be_callers(holder)) continue;
+    if (is_undecided) return kUndecidedExpiryTime;
+    return make_lock_loss_error(holder.inode);
   }
   const auto has_callers_lock = [&](const auto& entry) {
-    return !entry.second.ranges.is_empty() && is_callers(entry.second.holder);
+    return !entry.second.ranges.is_empty() && may_be_callers(entry.second.holder);
   };
   TimePoint expiry_time = TimePoint::max();
   for (auto entry = owners_.begin(); entry != owners_.end();) {
@@ -200,7 +208,10 @@ Result<TimePoint> LockTable::get_expiry_time(const Caller& caller, TimePoint sta
     const auto shard_end = owners_.lower_bound({make_sharded_id(get_owner_shard(inode) + 1, 0), 0, false});
     const ShardSession& session = sessions_.get_session(inode);
     if (session.get_expiry_time() > horizon || std::any_of(entry, shard_end, has_callers_lock)) {
-      if (!session.is_valid()) DCFS_RETURN_IF_ERROR(session.check_reachable(start_time));
+      if (!session.is_valid()) {
+        if (is_undecided) return kUndecidedExpiryTime;
+        DCFS_RETURN_IF_ERROR(session.check_reachable(start_time));
+      }
       expiry_time = std::min(expiry_time, session.get_expiry_time());
     }
     entry = shard_end;
