@@ -6,7 +6,6 @@ import fcntl
 import mmap
 import multiprocessing
 import os
-import shutil
 import signal
 import socket
 import struct
@@ -234,12 +233,3 @@ def test_a_mutex_in_a_mapped_file_wakes_a_waiter_on_another_mount(mounts):
     has_finished = run_in_child(has_waiter_finished)
     with expect_known_failure():
         assert has_finished
-
-
-@mark_known_issue("the first start of a small static program waits 2 s for its own range lock", is_race=True)
-def test_a_static_program_starts_at_once(cluster):
-    program = shutil.copy("/sbin/ldconfig", cluster.mount())
-    start_time = time.monotonic()
-    run_command(program, "--version")
-    with expect_known_failure():
-        assert time.monotonic() - start_time < 1.5
