@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "cluster/cluster_client.h"
 
@@ -8,7 +9,7 @@ namespace dcfs {
 
 // Checks that a few other servers answer, and accept new connections, at both of their addresses. A heartbeat shows
 // only that its sender can open connections. Together, the probers cover each server from kProberCount other failure
-// domains, if there are that many.
+// domains, if there are that many. With a rack limit, no placement rack has a majority of a server's probers.
 class ListenerProber {
  public:
   static constexpr size_t kProberCount = 5;
@@ -42,5 +43,7 @@ class ListenerProber {
 
 // Returns the servers that `prober_id` probes.
 std::vector<ServerId> list_probe_targets(const ClusterMap& map, ServerId prober_id);
+// True if the reports of `probers` suffice to declare a server unreachable.
+bool is_prober_majority(const ClusterMap& map, std::span<const ServerId> probers);
 
 }  // namespace dcfs

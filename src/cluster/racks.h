@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 #include <vector>
 
 #include "cluster/cluster_map.h"
@@ -31,6 +32,9 @@ uint32_t get_max_members_per_rack(const proto::GroupRecord& group, const auto& g
   return max_count;
 }
 
+// Returns how many failure domains the loss of `servers` counts as: the most pieces that one stripe may have on them.
+uint32_t count_failure_domains(const ClusterMap& map, std::span<const ServerId> servers);
+
 // Returns the racks, without capacities, of the `servers` that are neither draining nor removed.
 placement::RackSet collect_racks(const ClusterSettings& settings,
                                  const std::map<ServerId, proto::ServerRecord>& servers);
@@ -39,7 +43,15 @@ placement::RackSet collect_racks(const ClusterSettings& settings,
 // removed, so that no fault starts a rewrite of all data into larger stripes.
 uint32_t get_max_stripe_width(const ClusterMap& map);
 
+// Returns the width that new groups would have if no drive were OUT. The loss of part of a large rack can make a wider
+// one hold more, and must not start a rewrite of all data into that.
+uint32_t get_group_width_before_losses(const ClusterMap& map);
+
 // Returns an error if the feature level, the code or the racks of `servers` do not permit the rack settings.
 Status check_rack_settings(const ClusterSettings& settings, const std::map<ServerId, proto::ServerRecord>& servers);
+
+// Returns an error if a change from `old_width` to `new_width`, which are results of RackSet::get_max_width(), leaves
+// the racks unable to take the replicas of a Raft group.
+Status check_remaining_racks(const ClusterSettings& settings, uint32_t old_width, uint32_t new_width);
 
 }  // namespace dcfs

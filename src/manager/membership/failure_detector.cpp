@@ -1,9 +1,9 @@
 #include "manager/membership/failure_detector.h"
 
 #include <algorithm>
-#include <set>
 
 #include "cluster/listener_prober.h"
+#include "cluster/racks.h"
 #include "runtime/async/executor.h"
 
 namespace dcfs::manager {
@@ -84,23 +84,21 @@ void FailureDetector::record_refusal(ServerId server, TimePoint start_time) {
 void FailureDetector::judge_probes() {
   const TimePoint now = get_time();
   const Duration down_timeout = state_.get_settings().down_timeout;
-  std::map<ServerId, std::set<uint64_t>> prober_domains;  // By the server that they cannot call.
+  std::map<ServerId, std::vector<ServerId>> probers;  // By the server that they cannot call.
   for (const auto& [id, server] : state_.get_servers()) {
     const Contact& contact = contacts_.at(id);
     if (contact.heartbeat_time < now - down_timeout) continue;
     // The servers of a rack that was isolated agree, wrongly, that their peers are unreachable.
     if (rack_outages_.get_last_outage_time(id) > now - ListenerProber::kMaxReportAge) continue;
-    for (const ServerId peer : contact.unreachable_peers)
-      prober_domains[peer].insert(get_failure_domain(*server.record));
+    for (const ServerId peer : contact.unreachable_peers) probers[peer].push_back(id);
   }
-  std::erase_if(prober_domains,
-                [](const auto& entry) { return entry.second.size() <= ListenerProber::kProberCount / 2; });
+  std::erase_if(probers, [&](const auto& entry) { return !is_prober_majority(state_.get_map(), entry.second); });
 
   std::vector<ServerId> suspects;
-  std::set<uint64_t> suspect_domains;
+  std::vector<ServerId> affected_servers;
   for (const auto& [id, server] : state_.get_servers()) {
     Contact& contact = contacts_.at(id);
-    if (!prober_domains.contains(id)) {
+    if (!probers.contains(id)) {
       // A new leader first needs every prober's heartbeat.
       if (now >= start_time_ + down_timeout) contact.is_unreachable = false;
       continue;
@@ -109,10 +107,10 @@ void FailureDetector::judge_probes() {
     const bool is_suspect = contact.deadline > time_ && contact.heartbeat_time > contact.first_heartbeat_time &&
                             contact.heartbeat_time - contact.first_heartbeat_time >= ListenerProber::kMaxReportAge;
     if (is_suspect) suspects.push_back(id);
-    if (is_suspect || contact.is_unreachable) suspect_domains.insert(get_failure_domain(*server.record));
+    if (is_suspect || contact.is_unreachable) affected_servers.push_back(id);
   }
   // The cause is then overload, or the probers' own network.
-  if (is_widespread(suspect_domains)) return;
+  if (is_widespread(affected_servers)) return;
   for (const ServerId id : suspects) contacts_.at(id).is_unreachable = true;
 }
 
@@ -150,13 +148,12 @@ void FailureDetector::advance() {
 }
 
 void FailureDetector::detect_mass_failure() {
-  std::set<uint64_t> down_domains;
+  std::vector<ServerId> down_servers;
   for (const auto& [id, server] : state_.get_servers()) {
-    if (contacts_.at(id).deadline <= time_ && server.record->state() != proto::OUT) {
-      down_domains.insert(get_failure_domain(*server.record));
-    }
+    if (contacts_.at(id).deadline <= time_ && server.record->state() != proto::OUT) down_servers.push_back(id);
   }
-  is_mass_failure_ = is_widespread(rack_outages_.observe_down_domains(std::move(down_domains), time_));
+  rack_outages_.observe_down_servers(down_servers, time_);
+  is_mass_failure_ = is_widespread(down_servers);
   if (is_mass_failure_) last_mass_failure_time_ = time_;
 }
 
@@ -164,27 +161,24 @@ bool FailureDetector::is_late(const Contact& contact) const {
   return contact.deadline > time_ && contact.deadline <= get_time() + state_.get_settings().down_timeout / 2;
 }
 
-bool FailureDetector::is_widespread(const std::set<uint64_t>& domains) const {
-  return domains.size() >= state_.get_settings().parity_piece_count + kMassFailureMargin;
+bool FailureDetector::is_widespread(std::span<const ServerId> servers) const {
+  return count_failure_domains(state_.get_map(), servers) >=
+         state_.get_settings().parity_piece_count + kMassFailureMargin;
 }
 
 bool FailureDetector::are_heartbeats_delayed() const {
   const TimePoint earliest_arrival_time = get_time() - state_.get_settings().down_timeout;
   size_t up_count = 0;
-  size_t late_count = 0;
-  std::set<uint64_t> late_domains;
-  std::set<uint64_t> late_arrival_domains;
+  std::vector<ServerId> late_servers;
+  std::vector<ServerId> late_arrival_servers;
   for (const auto& [id, server] : state_.get_servers()) {
     const Contact& contact = contacts_.at(id);
     if (contact.deadline <= time_) continue;
     ++up_count;
-    if (contact.late_arrival_time > earliest_arrival_time)
-      late_arrival_domains.insert(get_failure_domain(*server.record));
-    if (!is_late(contact)) continue;
-    ++late_count;
-    late_domains.insert(get_failure_domain(*server.record));
+    if (contact.late_arrival_time > earliest_arrival_time) late_arrival_servers.push_back(id);
+    if (is_late(contact)) late_servers.push_back(id);
   }
-  return is_widespread(late_arrival_domains) || (2 * late_count > up_count && is_widespread(late_domains));
+  return is_widespread(late_arrival_servers) || (2 * late_servers.size() > up_count && is_widespread(late_servers));
 }
 
 proto::Availability FailureDetector::get_expected_state(ServerId server) const {

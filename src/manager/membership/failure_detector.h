@@ -1,7 +1,8 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <span>
+#include <vector>
 
 #include "manager/membership/rack_outage_tracker.h"
 #include "manager/state/manager_state.h"
@@ -45,7 +46,8 @@ class FailureDetector {
   TimePoint get_out_time(ServerId server) const;
   // Returns the earliest time at which advance() is due.
   TimePoint get_next_deadline() const;
-  // True while at least two more failure domains are DOWN than there are parity pieces.
+  // True while at least two more failure domains are DOWN than there are parity pieces. A placement rack counts
+  // as at most layout.max_pieces_per_rack of them.
   bool is_mass_failure() const { return is_mass_failure_; }
   const RackOutageTracker& get_rack_outages() const { return rack_outages_; }
 
@@ -68,7 +70,7 @@ class FailureDetector {
   bool is_late(const Contact& contact) const;
   void judge_probes();
   void detect_mass_failure();
-  bool is_widespread(const std::set<uint64_t>& domains) const;
+  bool is_widespread(std::span<const ServerId> servers) const;
   // True if late heartbeats have just arrived from many failure domains, or if most servers are late now.
   bool are_heartbeats_delayed() const;
 

@@ -229,6 +229,8 @@ Result<bool> Membership::observe_heartbeat(proto::Heartbeat::Request heartbeat) 
                       heartbeat.sequence(), id, previous->sequence());
   }
   detector_.record_heartbeat(heartbeat);
+  if (const ManagerState::Server* server = state_.find_server(id); server && server->record->state() == proto::UP)
+    rebuilt_bytes_at_contact_[id] = state_.get_cluster().rebuilt_bytes();
   heartbeats_[id] = std::move(heartbeat);
   StateUpdate trial(state_);
   plan_server(id, trial);
@@ -256,6 +258,7 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
                       claimed.id());
   }
   if (heartbeat.incarnation() == server->state.incarnation()) return {};
+  DCFS_RETURN_IF_ERROR(check_rack_change(*server->record, claimed));
   // Two live processes cannot listen on one address, so a new incarnation at the same address is a restart.
   const bool is_up = server->record->state() == proto::UP;
   const bool has_moved = claimed.address() != server->record->address() && !server->record->address().empty();
@@ -280,6 +283,24 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
                       claimed.id(), server->record->address());
   }
   return {};
+}
+
+Status Membership::check_rack_change(const proto::ServerRecord& record, const proto::ServerRecord& claimed) const {
+  const ClusterSettings& settings = state_.get_settings();
+  if (settings.max_pieces_per_rack == 0 || get_rack(claimed) == get_rack(record)) return {};
+  std::map<ServerId, proto::ServerRecord> servers = state_.get_map().get_servers().get_records();
+  const uint32_t old_width = collect_racks(settings, servers).get_max_width();
+  servers[record.id()] = claimed;
+  servers[record.id()].set_mode(record.mode());
+  Status status = check_remaining_racks(settings, old_width, collect_racks(settings, servers).get_max_width());
+  if (status.is_ok() && get_failure_domain(claimed) == get_failure_domain(record)) {
+    Topology topology = topology_;
+    topology.domain_racks[get_failure_domain(record)] = get_rack(claimed);
+    status = space_.check_budget(topology, settings);
+  }
+  if (status.is_ok()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "server {} cannot change its placement_rack: {}", record.id(),
+                    status.get_message());
 }
 
 // A manager that was never recovered has registered every server and drive before it gave them anything. A recovered
@@ -389,9 +410,14 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
   const bool has_new_state = plan.record.state() != server.record->state();
   if (has_new_state && plan.record.state() == proto::UP) {
     const Duration outage = get_time() - server.state_time + std::chrono::milliseconds(server.state.silence_ms());
-    const bool is_exempt = detector_.is_mass_failure() || plan.record.mode() == proto::MAINTENANCE ||
-                           detector_.get_rack_outages().get_last_outage_time(id) >= get_time() - outage;
-    if (!is_exempt) downtime_score = std::max(kMinOutageScore, downtime_score + std::min(1.0, outage / unit));
+    const bool is_rack_outage = detector_.get_rack_outages().get_last_outage_time(id) >= get_time() - outage;
+    const bool is_shared_outage = is_rack_outage || detector_.is_mass_failure();
+    if (plan.record.mode() != proto::MAINTENANCE) {
+      // A shared outage is no fault of the server and never leads to probation, but it can recur like any other.
+      if (!is_shared_outage) downtime_score += std::min(1.0, outage / unit);
+      if (!is_shared_outage || has_rebuilt_since_contact(id).value_or(is_rack_outage))
+        downtime_score = std::max(kMinOutageScore, downtime_score);
+    }
     update.add_event(fmt::format("server {} is up after {}", id, format_duration(outage)));
   } else if (has_new_state) {
     update.add_event(
@@ -418,6 +444,12 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
     update.put_server_state(plan.state);
   }
   return plan;
+}
+
+std::optional<bool> Membership::has_rebuilt_since_contact(ServerId id) const {
+  const auto entry = rebuilt_bytes_at_contact_.find(id);
+  if (entry == rebuilt_bytes_at_contact_.end()) return std::nullopt;
+  return state_.get_cluster().rebuilt_bytes() > entry->second;
 }
 
 void Membership::plan_server_mode(ServerPlan& plan, StateUpdate& update) const {

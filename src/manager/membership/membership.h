@@ -57,6 +57,10 @@ class Membership {
   // Refuses a new server with pieces or replicas of another `dcfs init`. Of a server that may be a member, it marks
   // such drives in `heartbeat` as failed.
   Status check_provenance(proto::Heartbeat::Request& heartbeat) const;
+  // Refuses a change after which the racks could not take the Raft replicas, or the stored data beside the reserve.
+  Status check_rack_change(const proto::ServerRecord& record, const proto::ServerRecord& claimed) const;
+  // Returns nothing if this leader has had no heartbeat from the server while it was UP.
+  std::optional<bool> has_rebuilt_since_contact(ServerId id) const;
   void plan_server(ServerId id, StateUpdate& update) const;
   ServerPlan plan_registration(const proto::Heartbeat::Request& heartbeat, StateUpdate& update) const;
   ServerPlan plan_transition(const ManagerState::Server& server, StateUpdate& update) const;
@@ -79,6 +83,7 @@ class Membership {
   SpaceAllocator& space_;
   FailureDetector detector_;
   std::map<ServerId, proto::Heartbeat::Request> heartbeats_;  // The latest of each server.
+  std::map<ServerId, uint64_t> rebuilt_bytes_at_contact_;     // At its latest heartbeat while it was UP.
   std::set<ServerId> changed_servers_;
   std::optional<ModeChange> mode_change_;
   std::set<DriveId> surveyed_drives_;

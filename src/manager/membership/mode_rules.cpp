@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/racks.h"
+
 namespace dcfs::manager {
 namespace {
 
@@ -53,6 +55,8 @@ Status check_maintenance(const ClusterView& view, const ManagerState::Server& se
 }
 
 Status check_drain(const ClusterView& view, std::span<const DriveId> drives) {
+  constexpr std::string_view kNarrowingAdvice =
+      "lower layout.data_pieces first, and after the compaction replace any metadata backup, which pins them";
   const Topology remainder = compute_topology(view.state, drives);
   const uint32_t replica_count = get_raft_replica_count(view.state.get_settings());
   if (remainder.domain_count < replica_count) {
@@ -65,9 +69,15 @@ Status check_drain(const ClusterView& view, std::span<const DriveId> drives) {
   }
   if (remainder.domain_count < max_width) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "{} failure domains would remain, but stripes have up to {} pieces; lower layout.data_pieces "
-                      "first, and after the compaction replace any metadata backup, which pins them",
-                      remainder.domain_count, max_width);
+                      "{} failure domains would remain, but stripes have up to {} pieces; {}", remainder.domain_count,
+                      max_width, kNarrowingAdvice);
+  }
+  const uint32_t old_width = view.topology.max_placeable_width;
+  DCFS_RETURN_IF_ERROR(check_remaining_racks(view.state.get_settings(), old_width, remainder.max_placeable_width));
+  if (remainder.max_placeable_width < std::min(old_width, max_width)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the remaining racks would take {} pieces of a stripe, but stripes have up to {}; {}",
+                      remainder.max_placeable_width, max_width, kNarrowingAdvice);
   }
   return view.space.check_budget(remainder, view.state.get_settings()).add_context("on the other drives");
 }

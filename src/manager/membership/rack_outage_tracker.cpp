@@ -1,21 +1,19 @@
 #include "manager/membership/rack_outage_tracker.h"
 
 #include <algorithm>
-#include <ranges>
 #include <vector>
 
 namespace dcfs::manager {
 
-std::set<uint64_t> RackOutageTracker::observe_down_domains(std::set<uint64_t> down_domains, TimePoint now) {
+void RackOutageTracker::observe_down_servers(std::span<const ServerId> down_servers, TimePoint now) {
   servers_with_outage_.clear();
-  const auto limit = static_cast<int>(map_.get_settings().max_pieces_per_rack);
-  if (limit == 0 || down_domains.size() < 2) return down_domains;
+  if (map_.get_settings().max_pieces_per_rack == 0 || down_servers.size() < 2) return;
   std::map<uint32_t, std::vector<const proto::ServerRecord*>> racks;
   for (const auto& [id, server] : map_.get_servers().get_records()) {
     if (server.has_placement_rack() && server.state() != proto::OUT) racks[server.placement_rack()].push_back(&server);
   }
   const auto is_down = [&](const proto::ServerRecord* server) {
-    return down_domains.contains(get_failure_domain(*server));
+    return std::ranges::binary_search(down_servers, server->id());
   };
   for (const auto& [rack, servers] : racks) {
     if (servers.size() < 2 || !std::ranges::all_of(servers, is_down)) continue;
@@ -23,10 +21,7 @@ std::set<uint64_t> RackOutageTracker::observe_down_domains(std::set<uint64_t> do
       servers_with_outage_.insert(server->id());
       last_outage_times_[server->id()] = now;
     }
-    for (const proto::ServerRecord* server : std::views::drop(servers, limit))
-      down_domains.erase(get_failure_domain(*server));
   }
-  return down_domains;
 }
 
 void RackOutageTracker::record_possible_return(const proto::ServerRecord& server, TimePoint time) {

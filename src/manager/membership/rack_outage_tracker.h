@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <span>
 
 #include "cluster/cluster_map.h"
 
@@ -14,9 +15,8 @@ class RackOutageTracker {
  public:
   explicit RackOutageTracker(const ClusterMap& map) : map_(map) {}
 
-  // Takes the failure domains that are down and not OUT. Returns them with only layout.max_pieces_per_rack of each rack
-  // that has an outage, because no stripe loses more pieces there.
-  std::set<uint64_t> observe_down_domains(std::set<uint64_t> down_domains, TimePoint now);
+  // Takes the servers that are down and not OUT, in ascending order.
+  void observe_down_servers(std::span<const ServerId> down_servers, TimePoint now);
 
   // For a new leader: `server` is UP since `time` at the latest, which may have ended an outage of its rack.
   void record_possible_return(const proto::ServerRecord& server, TimePoint time);

@@ -28,6 +28,9 @@ constexpr int kSourceAttemptCount = 4;
 constexpr int kGroupSampleSize = 32;
 // Slots move back to a server that was down only once it has been stable for many grace periods.
 constexpr double kMaxDowntimeScore = 0.25;
+// A stripe needs several racks, so a rack that has returned empty can hold all free space, and leave it unusable. Its
+// servers then take slots despite the score that the outage of their rack has given them.
+constexpr double kMaxDowntimeScoreForSpace = 0.6;
 
 }  // namespace
 
@@ -62,8 +65,10 @@ void Rebalancer::plan_changes(bool has_report_backlog, StateUpdate& update) {
   std::erase_if(moves_,
                 [&](const auto& move) { return !view_.state.get_group(move.first).state.is_task_rebalancing(); });
 
-  const std::vector<DriveId> destinations =
-      select_stable_drives(view_.state, topology.writable_drives, kMaxDowntimeScore);
+  const bool needs_all_racks =
+      view_.state.get_settings().max_pieces_per_rack > 0 && (limits_credit || may_lack_rebuild_space(view_));
+  const std::vector<DriveId> destinations = select_stable_drives(
+      view_.state, topology.writable_drives, needs_all_racks ? kMaxDowntimeScoreForSpace : kMaxDowntimeScore);
   const double mean_fill = compute_mean_fill(destinations);
   const double total_fill = mean_fill * destinations.size();
   const bool is_growing = total_fill > (1 + kRapidGrowth) * std::exchange(last_total_fill_, total_fill);

@@ -41,6 +41,11 @@ void SpaceAllocator::observe_drive(DriveId drive, const proto::DriveReport& repo
   if (drive >= drives_.size()) drives_.resize(drive + 1);
   DriveUsage& usage = drives_[drive];
   usage.previous_report_time = std::exchange(usage.report_time, get_time());
+  // The server counts obsolete bytes only once per scan, so any deletion since then may have been of those.
+  const uint64_t deleted_bytes = subtract_saturating(usage.used_bytes.value_or(0), used_bytes);
+  if (std::exchange(usage.reported_obsolete_bytes, report.obsolete_bytes()) != report.obsolete_bytes())
+    usage.obsolete_bytes = report.obsolete_bytes();
+  usage.obsolete_bytes = std::min(used_bytes, subtract_saturating(usage.obsolete_bytes, deleted_bytes));
   if (std::exchange(usage.used_bytes, used_bytes).value_or(0) != used_bytes) last_change_time_ = get_time();
   // After an absence, any piece may be garbage. A drive's record also changes when it becomes full.
   const ManagerState::Drive& entry = state_.get_drive(drive);
@@ -117,8 +122,17 @@ double SpaceAllocator::compute_mean_fill() const {
 // The drives that have not reported are taken to be filled like the others.
 double SpaceAllocator::sum_stored_bytes() const {
   double capacity_bytes = 0;
-  for (const DriveId drive : topology_.up_drives) capacity_bytes += topology_.drives[drive - 1].capacity_bytes;
-  const double used_bytes = compute_mean_fill() * capacity_bytes - sum_recently_moved_bytes();
+  uint64_t obsolete_bytes = 0;
+  for (const DriveId id : topology_.up_drives) {
+    capacity_bytes += topology_.drives[id - 1].capacity_bytes;
+    if (!get_used_bytes(id)) continue;
+    // A drive that returns after its rebuild has only obsolete slots, which it reports only after its first scan.
+    const ManagerState::Drive& drive = state_.get_drive(id);
+    if (drive.record->awaits_survey()) continue;
+    obsolete_bytes += drive.groups.empty() ? *get_used_bytes(id) : drives_[id].obsolete_bytes;
+  }
+  // The sources of recent moves report them as obsolete bytes after a delay.
+  const double used_bytes = compute_mean_fill() * capacity_bytes - std::max(obsolete_bytes, sum_recently_moved_bytes());
   return std::max(0.0, used_bytes) + monitor_.get_totals().lost_bytes + monitor_.get_totals().leaving_bytes;
 }
 

@@ -64,6 +64,8 @@ class SpaceAllocator {
   struct DriveUsage {
     std::optional<uint64_t> used_bytes;
     uint64_t reclaimable_bytes = 0;
+    uint64_t obsolete_bytes = 0;  // The part of `used_bytes` in slots that have moved to other drives.
+    uint64_t reported_obsolete_bytes = 0;
     TimePoint report_time = TimePoint::min();
     // A server sends one heartbeat at a time, so it measured this report after the previous one arrived.
     TimePoint previous_report_time = TimePoint::min();
@@ -102,7 +104,7 @@ class SpaceAllocator {
   // Returns the mean used fraction of the drives that are up and have reported.
   double compute_mean_fill() const;
   // Includes the bytes that a rebuild or a drain has yet to move to the drives in service, and not the old copies of
-  // `recent_moves_`.
+  // slots that have moved.
   double sum_stored_bytes() const;
   // Returns the free bytes of those `exhausted_drives_` that are in service in `topology`.
   double sum_unusable_bytes(const Topology& topology) const;

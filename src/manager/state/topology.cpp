@@ -159,7 +159,7 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
 
   topology.parity_count = settings.parity_piece_count;
   const placement::SpaceBudget present_budget(racks, settings.data_piece_count, settings.parity_piece_count);
-  topology.group_width = present_budget.get_new_group_width();
+  topology.group_width = std::min(present_budget.get_new_group_width(), get_group_width_before_losses(state.get_map()));
   topology.max_placeable_width = racks.get_max_width();
   topology.max_group_width = std::min(topology.domain_count, get_max_stripe_width(state.get_map()));
   topology.target_group_count =

@@ -67,7 +67,8 @@ std::optional<TargetLayout> choose_target_layout(const ClusterMap& map) {
       writable_racks.add_capacity(get_rack(*server), domain, drive.capacity_bytes());
   }
   const placement::SpaceBudget budget(racks, settings.data_piece_count, settings.parity_piece_count);
-  const uint32_t width = std::min(budget.get_new_group_width(), writable_racks.get_max_width());
+  const uint32_t width =
+      std::min({budget.get_new_group_width(), get_group_width_before_losses(map), writable_racks.get_max_width()});
   if (width <= settings.parity_piece_count) return std::nullopt;
   return TargetLayout{
       .full_layout = {.data_count = static_cast<uint8_t>(width - settings.parity_piece_count),

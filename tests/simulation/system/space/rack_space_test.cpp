@@ -1,4 +1,6 @@
 // The rack limit and the space of clusters whose placement racks are unequal, or unevenly filled.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/system/support/rack_fixture.h"
 
 namespace dcfs {
@@ -75,6 +77,19 @@ TEST(RackSpaceTest, StripesAboveTheLimitAreNotHealthyAndGetNoWrites) {
   fixture.expect_contents();
 }
 
+// Racks of 5, 5, 5, 4 and 4 servers hold no more at 5+3 than at 4+3, but without server 0 they do.
+TEST(RackSpaceTest, TheLossOfAServerDoesNotWidenTheStripes) {
+  SimulatedClusterOptions options = make_options(23, 5);
+  options.settings[kLimitKey] = "2";
+  RackFixture fixture(options);
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_to_fraction(0.05));
+  ASSERT_EQ(fixture.cluster.get_status()->current_code().data_count(), 4);
+  ASSERT_TRUE(fixture.lose_servers({0}));
+  fixture.run_for(30s);
+  EXPECT_EQ(fixture.cluster.get_status()->current_code().data_count(), 4);
+  EXPECT_EQ(fixture.cluster.get_status()->stored_codes(0).data_count(), 4);
+}
+
 TEST(RackSpaceTest, NoServerOfANewRackLowersTheCapacity) {
   SimulatedClusterOptions options = make_options(24, 4);
   options.settings.erase("rebalance.mode");
@@ -91,6 +106,35 @@ TEST(RackSpaceTest, NoServerOfANewRackLowersTheCapacity) {
   }
   EXPECT_EQ(fixture.cluster.get_status()->current_code().data_count(), 8);
   fixture.expect_contents();
+}
+
+// Expected to fail. Two racks reserve none, and the first server of a third starts that reserve.
+TEST(RackSpaceKnownIssueTest, AServerInAThirdRackDoesNotLowerTheCapacity) {
+  RackFixture fixture(make_options(12, 3));
+  ASSERT_NO_FATAL_FAILURE(fixture.shrink_cluster(fixture.list_rack_of(2)));
+  const uint64_t old_bytes = fixture.get_capacity().total_bytes();
+  fixture.add_rack(3, 1);
+  const uint64_t new_bytes = fixture.get_capacity().total_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(new_bytes, old_bytes), "new_bytes");
+}
+
+// Expected to fail. The returned rack still has its obsolete pieces, so the second rebuild fills the other racks.
+TEST(RackSpaceKnownIssueTest, WritesContinueIfARackIsLostJustAfterAnotherHasReturned) {
+  SimulatedClusterOptions options = make_options(16, 4);
+  options.settings["layout.data_pieces"] = "2";
+  options.settings[kLimitKey] = "2";
+  options.settings["rebuild.grace_period"] = options.settings["rebuild.rack_grace_period"] = "0s";
+  RackFixture fixture(options);
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_to_fraction(0.88));
+  for (const ServerId id : fixture.list_rack_of(0)) fixture.cluster.crash_server(id);
+  fixture.run_for(30s);
+  for (const ServerId id : fixture.list_rack_of(0)) fixture.cluster.start_server(id);
+  fixture.run_for(3s);
+  for (const ServerId id : fixture.list_rack_of(1)) fixture.cluster.crash_server(id);
+  fixture.run_for(5s);
+  const TimePoint start_time = fixture.get_time();
+  const bool is_written_in_time = fixture.add_file().is_ok() && fixture.get_time() - start_time < 5s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_written_in_time), "is_written_in_time");
 }
 
 }  // namespace

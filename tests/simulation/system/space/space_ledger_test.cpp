@@ -37,15 +37,18 @@ TEST(SpaceLedgerTest, CompactionThatFreesTooLittleDelaysNoRefusal) {
   EXPECT_LT(measure_refusal(fixture), 5s);
 }
 
-TEST(SpaceLedgerTest, AWriteWaitsForTheObsoleteSlotsOfAServerThatWasOut) {
+TEST(SpaceLedgerTest, NoWriteWaitsForTheObsoleteSlotsOfAServerThatWasOut) {
   SpaceBudgetFixture fixture({.drive_size = kDriveSize});
   fixture.fill_to_fraction(0.96);
   fixture.cluster.crash_server(11);
   ASSERT_TRUE(fixture.cluster.wait_for_server_state(11, proto::OUT));
   ASSERT_TRUE(fixture.cluster.wait_until_healthy());
+  const uint64_t available_bytes = fixture.get_capacity().available_bytes();
   fixture.cluster.start_server(11);
-  ASSERT_EQ(fixture.get_capacity().available_bytes(), 0);
+  EXPECT_NEAR(fixture.get_capacity().available_bytes(), available_bytes, kMiB);
+  const TimePoint start_time = fixture.get_time();
   EXPECT_EQ(fixture.add_file().get_message(), "");
+  EXPECT_LT(fixture.get_time() - start_time, 5s);
 }
 
 // Each request replaces what the same writer declared before.
