@@ -46,6 +46,8 @@ foreach(first_seed 1001 1011)
 endforeach()
 add_test(NAME RandomFaults.KeepEveryPromiseWithPlacementRacks
          COMMAND fault_simulation --placement-racks --first-seed 2001 --seed-count ${seeds_per_test})
+add_test(NAME RandomFaults.KeepEveryPromiseWithRackFaults
+         COMMAND fault_simulation --rack-faults --first-seed 4001 --seed-count ${seeds_per_test})
 add_test(NAME RandomFaults.KeepEveryPromiseForTeams
          COMMAND fault_simulation --volumes --teams --first-seed 3001 --seed-count ${seeds_per_test})
 add_test(NAME RandomFaults.KeepEveryPromiseInVolumes

@@ -122,6 +122,7 @@ class SimulatedKeyValueEngine::Store : public KeyValueStore {
         set_value(pairs, key, kind == WriteBatch::Kind::kPut ? std::optional(operand) : std::nullopt);
       }
     }
+    if (engine_.write_observer_) engine_.write_observer_(batch);
   }
 
   Task<Status> sync() override {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "common/units.h"
@@ -38,12 +39,16 @@ class SimulatedKeyValueEngine : public KeyValueEngine {
   void set_full(bool is_full) { is_full_ = is_full; }
   // From now on, the first get() of each key blocks its thread for `latency`, unless it was prefetched or written.
   void set_cold_read_latency(Duration latency) { cold_read_latency_ = latency; }
+  // Calls `observer` after each write to a store. A copy of the engine does not inherit it.
+  using WriteObserver = std::function<void(const WriteBatch&)>;
+  void set_write_observer(WriteObserver observer) { write_observer_ = std::move(observer); }
 
  private:
   struct Contents;
   class Store;
 
   std::map<std::string, std::shared_ptr<Contents>> stores_;
+  WriteObserver write_observer_;
   Duration extra_delay_{};
   Duration cold_read_latency_{};
   uint64_t syncs_per_second_ = 0;

@@ -133,6 +133,7 @@ void FaultInjector::begin_random_fault() {
   const FaultType type = random_.draw_element(fault_types_);
   current_fault_name_ = type.name;
   (this->*type.inject)();
+  if (has_rack_faults_) track_reserve();
 }
 
 void FaultInjector::schedule_action(Duration delay, std::function<void()> action) {

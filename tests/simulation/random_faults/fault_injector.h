@@ -21,6 +21,8 @@ class FaultInjector {
 
   static std::vector<std::string> list_fault_names();
 
+  // Replaces the fault types with those in which placement racks are lost, return, flap or are added.
+  void use_rack_faults();
   // Runs the simulation: begins faults for `duration`, and returns once the last of them has ended.
   void inject_faults(Duration duration);
   // Crashes a client while a call waits for the leases of another crashed one. The shard's leader then changes, and the
@@ -109,6 +111,11 @@ class FaultInjector {
   void fill_cluster();
   void change_addresses();
   void change_rack();
+  void stop_rack();
+  void lose_first_domain();
+  // Permits waits for space, and ENOSPC, once more than one rack's space has been affected.
+  void track_reserve();
+  void add_rack();
   void stall_leaders();
   void stall_cluster();
   void lose_domain();
@@ -139,6 +146,8 @@ class FaultInjector {
   std::vector<std::string> failures_;
   bool has_begun_burst_ = false;  // One for each run keeps it cheap.
   TimePoint stall_end_time_;
+  bool has_rack_faults_ = false;
+  std::set<DomainId> affected_racks_;  // Each has been impaired as a whole, or has lost a server for good.
   // They run between the simulator's events, because adding a server runs the simulator.
   std::multimap<TimePoint, std::function<void()>> actions_;
   std::map<ServerId, uint32_t> stop_counts_;

@@ -103,6 +103,9 @@ int main(int argc, char** argv) {
       ->excludes("--finalize-upgrade", "--servers");
   app.add_flag("--volumes", options.run.has_volumes, "Run the load in a volume, and fill a small volume repeatedly")
       ->excludes("--finalize-upgrade");
+  app.add_flag("--rack-faults", options.run.has_rack_faults,
+               "Fill unequal placement racks to 70 to 95%, and lose, return, flap and add racks")
+      ->excludes("--finalize-upgrade", "--servers", "--placement-racks", "--volumes");
   app.add_flag("--triple-parity-clay", options.run.uses_triple_parity_clay, "Use 8+3 stripes with the Clay codec")
       ->needs("--placement-racks");
   app.add_option("--faults", options.run.required_faults, "Fault types that every seed uses often, besides its own")

@@ -8,7 +8,9 @@
 #include "codec/stripe_layout.h"
 #include "placement/rack_set.h"
 #include "server/server_config.h"
+#include "simulation/random_faults/commit_checker.h"
 #include "simulation/random_faults/fault_injector.h"
+#include "simulation/random_faults/stored_files.h"
 #include "simulation/random_faults/volume_workload.h"
 
 namespace dcfs::faults {
@@ -66,6 +68,29 @@ void draw_placement_racks(Random& random, SimulatedClusterOptions& options) {
   options.settings["layout.parity_pieces"] = std::to_string(parity_count);
   options.settings["layout.max_pieces_per_rack"] = std::to_string(random.draw_percent(80) ? 2 : parity_count);
   options.settings["rebuild.rack_grace_period"] = random.draw_element<std::string>({"0s", "10s", "60s"});
+}
+
+// Unlimited machines and large pieces keep the fill, and the rebuild of a rack, short.
+void draw_unequal_racks(Random& random, SimulatedClusterOptions& options) {
+  const uint32_t rack_count = random.draw_integer(3, 5);
+  const uint32_t parity_count = random.draw_integer(2, 3);
+  const uint32_t rack_size = random.draw_integer(parity_count + 1, 20 / rack_count);
+  options = {.seed = options.seed,
+             .server_count = static_cast<uint32_t>(rack_count * rack_size + random.draw_integer(0, rack_count - 1)),
+             .placement_rack_count = rack_count,
+             .drive_size = 32 * kMiB,
+             .settings = options.settings};
+  if (random.draw_percent(30)) {
+    for (ServerId id = 0; id < options.server_count; id += rack_count) options.drive_sizes_by_server[id] = 48 * kMiB;
+  }
+  options.settings.erase("layout.codec");
+  options.settings["layout.piece_size"] = std::to_string(64 * kKiB);
+  options.settings["layout.parity_pieces"] = std::to_string(parity_count);
+  options.settings["layout.max_pieces_per_rack"] =
+      std::to_string(rack_count > 3 && random.draw_percent(50) ? 2 : parity_count);
+  options.settings["rebuild.rack_grace_period"] = random.draw_element<std::string>({"0s", "5s", "60s"});
+  options.settings["rebalance.mode"] = random.draw_percent(30) ? "off" : "automatic";
+  options.settings["scrub.interval"] = "168h";
 }
 
 void use_triple_parity_clay(SimulatedClusterOptions& options) {
@@ -208,7 +233,7 @@ Status verify_finalization(SimulatedCluster& cluster) {
 }
 
 Status verify_recovery(SimulatedCluster& cluster, Workload& workload, std::optional<VolumeWorkload>& volumes,
-                       FaultInjector& injector) {
+                       std::optional<StoredFiles>& stored_files, FaultInjector& injector) {
   const FaultBudget& budget = injector.get_budget();
   if (!workload.stop_workers(kWorkerStopTimeout)) return {ErrorCode::kTimeout, "P3: the workers did not stop"};
   if (volumes) DCFS_RETURN_IF_ERROR(volumes->stop_client(kWorkerStopTimeout));
@@ -227,8 +252,14 @@ Status verify_recovery(SimulatedCluster& cluster, Workload& workload, std::optio
   DCFS_RETURN_IF_ERROR(verify_failure_domains(administrator.cluster->get_map()));
   DCFS_RETURN_IF_ERROR(verify_pieces(cluster, administrator));
   DCFS_RETURN_IF_ERROR(wait_for_rack_limit(cluster, administrator.cluster->get_map()));
-  injector.run_without_redundancy([&] { workload.read_everything(); });
+  Status contents;
+  injector.run_without_redundancy([&] {
+    workload.read_everything();
+    if (stored_files) contents = stored_files->verify_contents();
+  });
+  DCFS_RETURN_IF_ERROR(contents);
   workload.delete_everything();
+  if (stored_files) DCFS_RETURN_IF_ERROR(stored_files->delete_files());
   if (volumes) DCFS_RETURN_IF_ERROR(volumes->delete_volumes());
   return wait_until_empty(cluster, administrator, budget);
 }
@@ -239,6 +270,7 @@ RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   Random random(seed);
   SimulatedClusterOptions options = draw_cluster_options(random, run_options.server_count);
   if (run_options.has_placement_racks) draw_placement_racks(random, options);
+  if (run_options.has_rack_faults) draw_unequal_racks(random, options);
   if (run_options.uses_triple_parity_clay) use_triple_parity_clay(options);
   if (run_options.finalizes_upgrade) {
     options.settings[std::string(kFeatureLevelKey)] = std::to_string(kBaseFeatureLevel.number);
@@ -259,12 +291,22 @@ RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
     recorder.get_history().root_directory =
         volumes.emplace(cluster, random.draw_seed(), run_options.has_teams).get_workload_root();
   }
+  std::optional<CommitChecker> commit_checker;
+  std::optional<StoredFiles> stored_files;
+  if (run_options.has_rack_faults) {
+    commit_checker.emplace(cluster);
+    recorder.get_history().root_directory = stored_files.emplace(cluster).create_workload_root();
+    const uint32_t fill_percent = random.draw_integer(70, 95);
+    report.shape += fmt::format(" fill={}%", fill_percent);
+    stored_files->fill_cluster(fill_percent);
+  }
   const uint64_t stripe_size =
       std::stoul(options.settings.at("layout.piece_size")) * std::stoul(options.settings.at("layout.data_pieces"));
   Workload workload(cluster, recorder, random.draw_seed(), stripe_size,
                     volumes ? volumes->get_client_identity() : PeerIdentity());
   FaultInjector injector(cluster, options, workload, recorder.get_history(), random.draw_seed(),
                          run_options.required_faults);
+  if (run_options.has_rack_faults) injector.use_rack_faults();
   if (run_options.finalizes_upgrade) {
     start_finalization(cluster, random.draw_integer(0, run_options.fault_seconds * uint64_t{500}) * 1ms);
   }
@@ -274,12 +316,14 @@ RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   } else {
     injector.inject_faults(std::chrono::seconds(run_options.fault_seconds));
   }
-  Status recovery = verify_recovery(cluster, workload, volumes, injector);
+  Status recovery = verify_recovery(cluster, workload, volumes, stored_files, injector);
   if (recovery.is_ok() && run_options.finalizes_upgrade) recovery = verify_finalization(cluster);
   report.failures = injector.get_failures();
   for (const history::Violation& violation : history::check_history(recorder.get_history())) {
     report.failures.push_back(fmt::format("{}: {}", violation.promise, violation.description));
   }
+  if (commit_checker && !commit_checker->get_result().is_ok())
+    report.failures.emplace_back(commit_checker->get_result().get_message());
   if (!recovery.is_ok()) report.failures.insert(report.failures.begin(), recovery.get_message());
   report.operation_count = recorder.get_history().operations.size();
   report.fault_events = injector.get_fault_events();

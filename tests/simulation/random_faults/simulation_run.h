@@ -11,6 +11,7 @@ namespace dcfs::faults {
 struct RunOptions {
   bool finalizes_upgrade = false;        // The cluster starts at the base level, and is finalized during the faults.
   bool has_placement_racks = false;      // With a rack limit, and mostly three parity pieces.
+  bool has_rack_faults = false;          // They replace the other faults, in a nearly full cluster of unequal racks.
   bool has_volumes = false;              // See VolumeWorkload.
   bool has_teams = false;                // Likewise.
   bool uses_triple_parity_clay = false;  // Requires has_placement_racks.
