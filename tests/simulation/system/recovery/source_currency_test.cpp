@@ -1,5 +1,6 @@
 // A recovery replaces no state that is newer than its source, and keeps no group that is behind the backup.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "common/files.h"
 #include "simulation/system/support/recovery_fixture.h"
@@ -161,6 +162,43 @@ TEST(RolledBackQuorumTest, AHolderThatReturnsAfterItsReplacementIsKeptAndReporte
   EXPECT_THAT(*fixture.cluster.get_server(2).engine.list_stores(),
               testing::Contains(testing::StartsWith("diverged-1-")));
   EXPECT_NE(fixture.get_status().health(), proto::GetClusterStatus::HEALTHY);
+}
+
+// A known issue: the manager does not record the positions of a backup.
+TEST(LaggingMemberTest, IsNotTheSourceIfTheLatestBackupIsNewer) {
+  SimulatedClusterOptions options = make_options(12);
+  options.settings["rebuild.grace_period"] = "1h";
+  RecoveryFixture fixture(options);
+  std::vector<ServerId> voters = fixture.list_voters(kShardGroup);
+  const ServerId lagging_id = voters.back();
+  voters.pop_back();
+  fixture.crash_servers({lagging_id});
+  fixture.make_directory("/new");
+  ASSERT_OK(fixture.back_up());
+  fixture.erase_stores(voters, fmt::format("{}-", kShardGroup));
+  fixture.start_servers({lagging_id});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(fixture.recover_quorum().is_ok()), "recover_quorum");
+}
+
+// A known issue (L18): only voters keep evidence of a committed entry.
+TEST(RolledBackQuorumTest, IsDetectedByTheServersThatAreNotVoters) {
+  RecoveryFixture fixture(make_options(12));
+  SimulatedCluster& cluster = fixture.cluster;
+  const std::vector<ServerId> voters = fixture.list_voters(kShardGroup);
+  std::map<ServerId, std::pair<SimulatedKeyValueEngine, SimulatedDrive>> old_disks;
+  for (const ServerId id : voters)
+    old_disks.try_emplace(id, cluster.get_server(id).engine, *cluster.get_server(id).drives[0]);
+  fixture.make_directory("/lost");
+  fixture.run_for(5s);
+  fixture.crash_servers(voters);
+  for (const auto& [id, disks] : old_disks) {
+    cluster.get_server(id).engine.restore(disks.first);
+    cluster.get_server(id).drives[0]->restore(disks.second);
+  }
+  fixture.start_servers(voters);
+  fixture.run_for(30s);
+  const int error_number = TestClient(cluster).lookup("lost").get_status().to_errno();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(error_number, ENOENT), "error_number");
 }
 
 // The parameter tells whether the operator has a backup.
