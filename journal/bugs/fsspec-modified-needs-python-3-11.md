@@ -6,7 +6,7 @@
 
 **Cause:** It used `datetime.UTC`, which is new in 3.11, and no test called it.
 
-**Fix:** It uses `datetime.timezone.utc`.
+**Fix:** It uses `datetime.timezone.utc`, and `scripts/lint` checks the types of the package for 3.10.
 
 **Cost:** None.
 
