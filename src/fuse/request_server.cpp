@@ -261,6 +261,7 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
     RequestServer& server = get_server(request);
     if (!file->writepage && server.refuse_invisible_caller(request)) return;
     server.operations_.start(request, [&](Request& started) {
+      if (server.file_system_.squashes_root()) started.squash_root();
       return server.files_->write(started, inode, server.channel_->take_write_payload(data, size), offset, *file);
     });
   };

@@ -16,11 +16,12 @@ constexpr Duration kExpiryCheckInterval = 500ms;
 
 int64_t get_wall_time_ns() { return Executor::get_current().get_wall_time(); }
 
-// Revoked credentials may share their name with a later one.
+// Revoked credentials may share their name with a later one. After a recovery, all records have the same epoch.
 const CredentialRecord* find_latest_credential(const ClusterMap& map, std::string_view name) {
   const CredentialRecord* latest = nullptr;
   map.get_credentials().visit_changes(0, [&](const CredentialRecord& credential) {
-    if (credential.name() == name) latest = &credential;
+    if (credential.name() == name && (latest == nullptr || latest->state() == CredentialRecord::REVOKED))
+      latest = &credential;
     return true;
   });
   return latest;

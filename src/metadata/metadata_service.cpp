@@ -208,7 +208,7 @@ class MetadataService::Dispatcher {
     service_.add_method<Method>(
         minimum_role,
         [this](Method::Request request, CallContext& context) {
-          return dispatch<Method, kServesTeams>(std::move(request), context.credential_id);
+          return dispatch<Method, kServesTeams>(std::move(request), context.caller_role, context.credential_id);
         },
         kIsCancellable<Method> ? OnCancellation::kStop : OnCancellation::kContinue);
   }
@@ -224,7 +224,13 @@ class MetadataService::Dispatcher {
   }
 
   template <typename Method, bool kServesTeams>
-  metadata::Response<Method> dispatch(Method::Request request, CredentialId credential_id) {
+  metadata::Response<Method> dispatch(Method::Request request, Role caller_role, CredentialId credential_id) {
+    // Only the map tells whether client.pem is revoked, and the minimum client level. The urgent methods access no
+    // file, and keep the sessions from expiring meanwhile.
+    const bool is_client_call = caller_role == Role::kClient || (kServesTeams && caller_role != Role::kServer);
+    if (!kIsUrgent<Method> && is_client_call && cluster_.get_map().get_epoch() == 0) {
+      co_return Status(ErrorCode::kUnavailable, "the server has no cluster map yet");
+    }
     Semaphore::Permit start_permit;
     if constexpr (!kIsUrgent<Method>) start_permit = co_await starting_calls_.acquire();
     const ShardId shard_id = request.header().shard_id();

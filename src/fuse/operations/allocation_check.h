@@ -4,7 +4,8 @@
 
 namespace dcfs::fuse {
 
-// Returns kNoSpace if the holes of the file in [offset, offset + length) certainly exceed the available space.
+// Returns kNoSpace if the holes of the file in [offset, offset + length) certainly exceed the available space, and
+// kQuotaExceeded if they exceed only the byte limit of its volume.
 Task<Status> check_allocation(FileSystem& file_system, InodeId inode, uint64_t offset, uint64_t length);
 
 }  // namespace dcfs::fuse

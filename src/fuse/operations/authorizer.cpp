@@ -2,7 +2,10 @@
 
 #include <unistd.h>
 
+#include <fstream>
+
 #include "cluster/ownership.h"
+#include "cluster/team_credentials.h"
 #include "common/file_mode.h"
 #include "fuse/procfs/thread_inspection.h"
 
@@ -63,10 +66,34 @@ Status Authorizer::check_access(const proto::Attributes& inode, int access) {
 
 // The other namespaces need a capability, whatever the inode.
 Task<Status> Authorizer::check_extended_attribute(NodeId node, std::string_view name, int access) {
-  if (!name.starts_with(kUserNamespace)) co_return {};
+  if (!name.starts_with(kUserNamespace)) {
+    if (!request_.is_squashed()) co_return {};
+    co_return co_await check_squashed_attribute(node, name, access);
+  }
   DCFS_CO_ASSIGN_OR_RETURN(const Subject subject, co_await load_subject(node));
   subject.identity.require_ownership(subject.inode, preconditions_);
   co_return subject.identity.check_user_attribute_access(subject.inode, access);
+}
+
+// The kernel has seen root's capabilities. It removes those of a file on behalf of a writer, and of an owner who
+// changes its group. The shard refuses to set them.
+Task<Status> Authorizer::check_squashed_attribute(NodeId node, std::string_view name, int access) {
+  if (access == R_OK) {
+    if (!name.starts_with("trusted.")) co_return {};
+    co_return make_error(ErrorCode::kNoAttribute, "squashed root cannot read extended attribute {}", name);
+  }
+  if (name != kCapabilitiesAttribute && (name.starts_with("trusted.") || name.starts_with("security.")))
+    co_return make_error(ErrorCode::kNotPermitted, "squashed root cannot change extended attribute {}", name);
+  DCFS_CO_ASSIGN_OR_RETURN(const Subject subject, co_await load_subject(node));
+  subject.identity.require_ownership(subject.inode, preconditions_);
+  if (subject.identity.check_access(subject.inode, W_OK).is_ok()) co_return {};
+  co_return subject.identity.check_owner(subject.inode);
+}
+
+Task<Status> Authorizer::check_link_source(NodeId node) {
+  if (!request_.is_squashed() || std::ifstream("/proc/sys/fs/protected_hardlinks").get() == '0') co_return {};
+  DCFS_CO_ASSIGN_OR_RETURN(const Subject subject, co_await load_subject(node));
+  co_return subject.identity.check_link_source(subject.inode);
 }
 
 Task<Status> Authorizer::check_removal(NodeId directory, std::string name) {
@@ -134,6 +161,10 @@ bool Authorizer::should_repeat(const Status& result) {
   trusts_kernel_ = false;
   preconditions_.Clear();
   return result.get_code() == ErrorCode::kPreconditionFailed;
+}
+
+bool may_squashed_root_search(const proto::Attributes& directory) {
+  return Identity(kSquashedId, {kSquashedId}, /*capabilities=*/0).check_access(directory, X_OK).is_ok();
 }
 
 }  // namespace dcfs::fuse

@@ -22,6 +22,7 @@ class Authorizer {
   // For an inode that the kernel has not checked.
   Status check_access(const proto::Attributes& inode, int access);
   Task<Status> check_extended_attribute(NodeId node, std::string_view name, int access);
+  Task<Status> check_link_source(NodeId node);
   Task<Status> check_removal(NodeId directory, std::string name);
   Task<Status> check_rename(DirectoryNodes::Location source, DirectoryNodes::Location target, bool is_exchange);
   // Sets the preconditions of `changes` itself. `field_mask` is that of SETATTR.
@@ -38,6 +39,7 @@ class Authorizer {
   };
 
   Task<Result<Subject>> load_subject(NodeId node);
+  Task<Status> check_squashed_attribute(NodeId node, std::string_view name, int access);
   // Returns the inode of the entry, or 0 for none, if the permission depends on it.
   Task<Result<std::optional<InodeId>>> check_entry(DirectoryNodes::Location entry, bool changes_parent);
 
@@ -47,5 +49,7 @@ class Authorizer {
   bool trusts_kernel_ = !request_.is_squashed();
   proto::Preconditions preconditions_;
 };
+
+bool may_squashed_root_search(const proto::Attributes& directory);
 
 }  // namespace dcfs::fuse

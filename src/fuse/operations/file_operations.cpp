@@ -218,6 +218,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
     fuse_reply_write(request.release(), length);
     co_return {};
   }
+  payload.must_clear_set_id |= request.is_squashed();  // The kernel sees root's CAP_FSETID.
   Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
   transfer.is_write = true;
   transfer.offset_epoch = state_.sizes.get_offset_epoch(inode, transfer.offset);

@@ -18,6 +18,11 @@ Request::~Request() {
   if (!has_reply()) reply_errno(ENOTCONN);
 }
 
+void Request::squash_root() {
+  const fuse_ctx& caller = *fuse_req_ctx(request_);
+  is_squashed_ = caller.uid == 0 && !is_own_thread(caller.pid);
+}
+
 fuse_ctx Request::get_caller() const {
   fuse_ctx caller = *fuse_req_ctx(request_);
   if (is_squashed_) caller.uid = caller.gid = kSquashedId;

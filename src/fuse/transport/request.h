@@ -30,8 +30,8 @@ class Request {
 
   fuse_req_t get_native() const { return request_; }
   fuse_ctx get_caller() const;
-  // If the caller is root, it becomes the unprivileged user kSquashedId.
-  void squash_root() { is_squashed_ = fuse_req_ctx(request_)->uid == 0; }
+  // If the caller is root, and no thread of this process, it becomes the unprivileged user kSquashedId.
+  void squash_root();
   bool is_squashed() const { return is_squashed_; }
   // The effective group is first.
   std::vector<gid_t> list_caller_groups() const;

@@ -1,13 +1,19 @@
 #include "fuse/upgrade/upgrade_request.h"
 
 #include <fcntl.h>
+#include <linux/capability.h>
+#include <sys/fsuid.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <array>
 
+#include "cluster/team_credentials.h"
 #include "common/mount_privileges.h"
+#include "common/scope_exit.h"
 #include "fuse/procfs/thread_inspection.h"
 #include "fuse/upgrade/request_gate.h"
 
@@ -43,10 +49,29 @@ Status check_caller_privileges(const fuse_in_header& request) {
   return {};
 }
 
+// A mount squashes only user 0, so root opens its directory as another user with the same capabilities.
+Result<UniqueDescriptor> open_mount_point(const std::filesystem::path& mount_point) {
+  Result<UniqueDescriptor> directory = open_descriptor(mount_point, O_RDONLY | O_DIRECTORY);
+  if (directory.get_code() != ErrorCode::kPermissionDenied || ::geteuid() != 0) return directory;
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3, .pid = 0};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+  if (::syscall(SYS_capget, &header, capabilities.data()) != 0) return directory;
+  const int is_dumpable = ::prctl(PR_GET_DUMPABLE);
+  // A change of the user id also changes the effective capabilities and the dumpable flag.
+  const auto set_user_id = [&](uid_t user_id) {
+    ::setfsuid(user_id);
+    ::syscall(SYS_capset, &header, capabilities.data());
+    ::prctl(PR_SET_DUMPABLE, is_dumpable);
+  };
+  set_user_id(kSquashedId);
+  const client::ScopeExit restore_user_id([&] { set_user_id(0); });
+  return open_descriptor(mount_point, O_RDONLY | O_DIRECTORY);
+}
+
 }  // namespace
 
 Status request_upgrade(const std::filesystem::path& mount_point) {
-  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor directory, open_descriptor(mount_point, O_RDONLY | O_DIRECTORY));
+  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor directory, open_mount_point(mount_point));
   const std::string context = "cannot upgrade " + mount_point.string();
   ErrorMessage message{};
   if (::ioctl(directory.get(), kUpgradeCommand, message.data()) != 0) {

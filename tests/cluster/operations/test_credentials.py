@@ -4,22 +4,18 @@ import errno
 import json
 import mmap
 import os
+import shutil
 import stat
+import threading
+from pathlib import Path
 
 import pytest
 from harness import MIB, import_package, make_data, run_dcfs, wait_until
 from system_calls import expect_errno
+from teams import mount_as_team
+from test_metadata_recovery import back_up, start_servers
 
 NOBODY = 65534
-
-
-def mount_as_team(cluster, name, *arguments):
-    """Returns the mount point and the configuration of a new credential."""
-    config = cluster.directory / name / "client.toml"
-    cluster.run_client_command("credential create", name, "--dir", config.parent, *arguments)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(cluster, "config", config)
-        return cluster.mount(), config
 
 
 def test_a_team_uses_only_its_volumes_until_its_revocation(cluster):
@@ -95,3 +91,57 @@ def test_squashed_root_acts_as_nobody(cluster):
     ):
         with expect_errno(errno.EPERM):
             change()
+
+
+def test_a_shard_without_the_cluster_map_does_not_serve_the_revoked_shared_client(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=1", servers=10)
+    servers = cluster.get_servers()
+    manager_ids, shard_ids = (
+        {server["id"] for server in servers if list(Path(server["directory"], "raft").glob(f"{group}-*"))}
+        for group in (0, 1)
+    )
+    late_ids = set(sorted(manager_ids, key=shard_ids.__contains__)[:3])
+    assert len(shard_ids - late_ids) >= 3
+    with import_package().Client(cluster.config) as client:
+        client.write_file("/file", b"data")
+        cluster.run_client_command("credential revoke", "shared-client")
+        wait_until(lambda: cluster.run_client_command("status", check=False).returncode != 0)
+        cluster.kill_servers(*range(len(servers)))
+        start_servers(cluster, set(range(len(servers))) - late_ids)
+        errors = []
+
+        def remove_file():
+            with pytest.raises(OSError) as error:
+                client.unlink("/file")
+            errors.append(error.value)
+
+        thread = threading.Thread(target=remove_file)
+        thread.start()
+        thread.join(10)
+        start_servers(cluster, late_ids)
+        thread.join()
+    assert len(errors) == 1
+
+
+def test_commands_select_the_valid_credential_of_a_name_after_a_restore(cluster):
+    cluster.run_client_command("volume create", "own")
+    names = [f"team{index}" for index in range(6)]
+    for name in names:
+        for index in range(3):
+            if index > 0:
+                cluster.run_client_command("credential revoke", name)
+            directory = cluster.directory / f"{name}-{index}"
+            cluster.run_client_command("credential create", name, "--volume", "own:rw", "--dir", directory)
+    backup = back_up(cluster)
+    server_ids = [server["id"] for server in cluster.get_servers()]
+    cluster.kill_servers(*server_ids)
+    for server in cluster.get_servers():
+        shutil.rmtree(Path(server["directory"], "raft"))
+    start_servers(cluster, server_ids)
+    cluster.run_client_command("metadata restore", backup)
+    for command, expected_states in (("extend", {"active", "revoked"}), ("revoke", {"revoked"})):
+        for name in names:
+            cluster.run_client_command(f"credential {command}", name)
+        rows = json.loads(cluster.run_client_command("credential list", "--json").stdout)["credentials"]
+        assert {row["state"] for row in rows} == expected_states

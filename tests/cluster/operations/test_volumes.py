@@ -7,8 +7,8 @@ import os
 import time
 
 import pytest
-from harness import KIB, MIB, import_package, make_data, run_command
-from system_calls import expect_errno
+from harness import KIB, MIB, import_package, make_data, run_command, wait_until
+from system_calls import expect_errno, open_descriptor
 
 
 def get_usage(cluster, path, *flags):
@@ -116,3 +116,51 @@ def test_the_trash_hides_restores_and_purges_a_tree(cluster):
     assert get_usage(cluster, "/team") == {"bytes": 0, "inodes": 1}
     cluster.run_client_command("volume delete", "team")
     assert not volume.exists()
+
+
+def fill_volume(cluster, data):
+    """Creates the volume `team` with `data` in /team/file, and a byte limit that it has reached."""
+    cluster.run_client_command("volume create", "team")
+    with import_package().Client(cluster.config) as client:
+        client.write_file("/team/file", data)
+    cluster.run_client_command("volume set", "team", "--byte-limit", "1MiB")
+
+
+def test_a_copy_that_meets_the_byte_limit_returns_its_count(cluster):
+    fill_volume(cluster, bytes(8 * MIB))
+    mount = cluster.mount()
+    data = make_data(16 * MIB, seed=1)
+    (mount / "source").write_bytes(data)
+    assert os.statvfs(mount / "team").f_bavail == 0
+    with (
+        open_descriptor(mount / "source", os.O_RDONLY) as source,
+        open_descriptor(mount / "team/file", os.O_WRONLY) as target,
+    ):
+        assert os.copy_file_range(source, target, len(data)) == 8 * MIB
+        with expect_errno(errno.EDQUOT):
+            os.copy_file_range(source, target, 8 * MIB)
+    assert (mount / "team/file").read_bytes() == data[: 8 * MIB]
+
+
+def test_an_allocation_above_the_byte_limit_gives_edquot(cluster):
+    cluster.run_client_command("volume create", "team", "--byte-limit", "10MiB")
+    with open(cluster.mount() / "team/file", "wb") as file:
+        with expect_errno(errno.EDQUOT):
+            os.posix_fallocate(file.fileno(), 0, 11 * MIB)
+        assert os.fstat(file.fileno()).st_size == 0
+        os.posix_fallocate(file.fileno(), 0, 10 * MIB)
+
+
+def test_refused_creations_do_not_fill_the_cluster(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    fill_volume(cluster, bytes(2 * MIB))
+    mount = cluster.mount()
+    wait_until(lambda: os.statvfs(mount / "team").f_bavail == 0)
+    data = bytes(4 * MIB)
+    call_count = 2 * os.statvfs(mount).f_blocks * os.statvfs(mount).f_frsize // len(data)
+    with import_package().Client(cluster.config) as client:
+        for _ in range(call_count):
+            with expect_errno(errno.EDQUOT):
+                client.write_file("/team/new", data)
+        client.write_file("/other", data)

@@ -1,22 +1,23 @@
 #include <sys/stat.h>
 
+#include "cluster/attribute_changes.h"
 #include "cluster/file_size.h"
+#include "cluster/ownership.h"
 #include "common/file_mode.h"
 #include "metadata/leader/access/team_access.h"
 
 namespace dcfs::metadata {
-namespace {
-
-bool is_root(const proto::TrashUser& user) {
-  return user.user_id() == 0 || std::ranges::count(user.group_ids(), 0) > 0;
-}
-
-}  // namespace
 
 Status TeamAccess::check_privilege(bool is_privileged, std::string_view operation) const {
   if (!is_privileged || !credential_.squashes_root()) return {};
   return make_error(ErrorCode::kNotPermitted, "credential {} squashes root, and does not permit {}", credential_.name(),
                     operation);
+}
+
+Status TeamAccess::squash_trash_user(proto::TrashUser& user) const {
+  if (credential_.squashes_root())
+    erase_elements_if(*user.mutable_group_ids(), [](uint32_t group_id) { return group_id == 0; });
+  return check_privilege(user.user_id() == 0, "a purge as root");
 }
 
 Status TeamAccess::check_attribute_change(const proto::SetAttributes::Request& change,
@@ -93,25 +94,31 @@ Task<Status> TeamAccess::check_request(proto::Rename::Request& request) {
   }
   DCFS_CO_RETURN_IF_ERROR(
       check_privilege(request.has_whiteout() && request.whiteout().user_id() == 0, "files of root"));
-  co_return check_privilege(request.target_directory_id() == kTrashInode && is_root(request.trash().user()),
-                            "a purge as root");
+  if (request.target_directory_id() != kTrashInode) co_return Status();
+  co_return squash_trash_user(*request.mutable_trash()->mutable_user());
 }
 
 Task<Status> TeamAccess::check_request(proto::SetAttributes::Request& request) {
+  if (credential_.squashes_root() && changes_contents(request)) request.set_clear_set_id_bits(true);
   return check_inode(request.inode_id(), Access::kWrite,
                      [&](const proto::Attributes& inode) { return check_attribute_change(request, inode); });
 }
 
 // A lease for reading permits no change, because each commit is checked too.
 Task<Status> TeamAccess::check_request(proto::AcquireWriteLease::Request& request) {
-  return check_inode(request.inode_id(),
-                     request.purpose() == proto::AcquireWriteLease::READING ? Access::kRead : Access::kWrite);
+  return check_inode(request.inode_id(), get_lease_access(request));
 }
 
 Task<Status> TeamAccess::check_request(proto::AnnounceSize::Request& request) {
   request.mutable_header()->clear_request_id();  // It has no stored outcome.
-  return check_inode(request.inode_id(),
-                     FileSize::from_proto(request.size()) == FileSize() ? Access::kAttributes : Access::kWrite);
+  const FileSize size = FileSize::from_proto(request.size());
+  // A change of the mode commits the writes whose size is still to be announced.
+  const auto is_committed = [&] {
+    const auto inode = read_inode(leadership_.get_state(), request.inode_id());
+    return inode.is_ok() && size <= FileSize::from_proto(inode->attributes());
+  };
+  const bool is_write = size != FileSize() && !(credential_.squashes_root() && is_committed());
+  return check_inode(request.inode_id(), is_write ? Access::kWrite : Access::kAttributes);
 }
 
 Task<Status> TeamAccess::check_request(proto::AllocateStripeIds::Request& /*request*/) {
@@ -127,13 +134,18 @@ Task<Status> TeamAccess::check_request(proto::Commit::Request& request) {
 }
 
 Task<Status> TeamAccess::check_request(proto::GetExtendedAttributes::Request& request) {
-  return check_inode(request.inode_id(), Access::kAttributes);
+  const Access access = request.name().starts_with("user.") ? Access::kRead : Access::kAttributes;
+  DCFS_CO_RETURN_IF_ERROR(co_await check_inode(request.inode_id(), access));
+  if (!credential_.squashes_root() || !request.name().starts_with("trusted.")) co_return Status();
+  co_return make_error(ErrorCode::kNoAttribute, "inode {} has no such extended attribute", request.inode_id());
 }
 
 Task<Status> TeamAccess::check_request(proto::SetExtendedAttribute::Request& request) {
   DCFS_CO_RETURN_IF_ERROR(co_await check_inode(request.inode_id(), Access::kWrite));
+  // Any writer removes the capabilities of a file.
+  const bool removes_capabilities = request.name() == kCapabilitiesAttribute && !request.has_value();
   const bool is_privileged =
-      request.name().starts_with("trusted.") || (request.name().starts_with("security.") && request.has_value());
+      request.name().starts_with("trusted.") || (request.name().starts_with("security.") && !removes_capabilities);
   co_return check_privilege(is_privileged, "security and trusted attributes");
 }
 
@@ -167,7 +179,7 @@ Task<Status> TeamAccess::check_request(proto::ListTrash::Request& request) {
 
 Task<Status> TeamAccess::check_request(proto::PurgeTrashEntry::Request& request) {
   DCFS_CO_RETURN_IF_ERROR(check_grant(credential_, request.volume_id(), /*is_write=*/true));
-  co_return check_privilege(is_root(request.user()), "a purge as root");
+  co_return squash_trash_user(*request.mutable_user());
 }
 
 }  // namespace dcfs::metadata

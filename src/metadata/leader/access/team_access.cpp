@@ -69,12 +69,7 @@ Task<Status> TeamAccess::check_inode(InodeId inode_id, Access access,
   DCFS_CO_RETURN_IF_ERROR(inode);
   DCFS_CO_RETURN_IF_ERROR(check_grant(credential_, inode->volume_id(), is_write));
   if (!credential_.squashes_root()) co_return Status();
-  // A client can claim any group but that of root.
-  const uint32_t permitted_bits = inode->mode() | (inode->group_id() == 0 ? 0 : inode->mode() >> 3);
-  if (inode->user_id() == 0 && (static_cast<uint32_t>(access) & ~permitted_bits) != 0) {
-    co_return make_error(ErrorCode::kPermissionDenied, "inode {} belongs to root, whom credential {} squashes",
-                         inode_id, credential_.name());
-  }
+  DCFS_CO_RETURN_IF_ERROR(check_squashed_access(credential_, *inode, access));
   co_return check_change ? check_change(*inode) : Status();
 }
 
@@ -117,6 +112,13 @@ void TeamAccess::complete_response(const proto::ListVolumes::Request& /*request*
 void TeamAccess::complete_response(const proto::AllocateStripeIds::Request& /*request*/,
                                    proto::AllocateStripeIds::Response& response) const {
   response.set_access_token(tokens_.make_write_token(credential_.id(), response.first_id(), response.count()));
+}
+
+void TeamAccess::complete_response(const proto::GetExtendedAttributes::Request& /*request*/,
+                                   proto::GetExtendedAttributes::Response& response) const {
+  if (!credential_.squashes_root()) return;
+  erase_elements_if(*response.mutable_entries(),
+                    [](const auto& entry) { return entry.name().starts_with("trusted."); });
 }
 
 void TeamAccess::remove_tokens(Message& request) { visit_stripes(request, &proto::Stripe::clear_access_token); }

@@ -2,6 +2,7 @@
 
 #include "cluster/stripe_tokens.h"
 #include "cluster/team_credentials.h"
+#include "metadata/leader/access/root_squash.h"
 #include "metadata/leader/leadership.h"
 
 namespace dcfs::metadata {
@@ -27,14 +28,14 @@ class TeamAccess {
       } else if constexpr (requires { complete_response(request, response); }) {
         complete_response(request, response);
       }
+      DCFS_CO_RETURN_IF_ERROR(restrict_extents(response));
       add_read_tokens(response);
       co_return response;
     }
   }
 
  private:
-  // The values are the permission bits that an inode of root needs if root is squashed.
-  enum class Access : uint8_t { kAttributes = 0, kSearch = 1, kWrite = 2, kRead = 4 };
+  using Access = InodeAccess;
 
   // In request_checks.cpp. They may remove parts of the request.
   Task<Status> check_request(proto::OpenSession::Request& request);
@@ -82,6 +83,22 @@ class TeamAccess {
   void complete_response(const proto::ListVolumes::Request& request, proto::ListVolumes::Response& response) const;
   void complete_response(const proto::AllocateStripeIds::Request& request,
                          proto::AllocateStripeIds::Response& response) const;
+  void complete_response(const proto::GetExtendedAttributes::Request& request,
+                         proto::GetExtendedAttributes::Response& response) const;
+  // Removes the optional extents of the files that the credential may not read, and fails for the requested ones.
+  template <typename Message>
+  Status restrict_extents(Message& response) const {
+    if constexpr (requires { response.mutable_inode()->clear_only_extent(); }) {
+      const Status status = check_squashed_access(credential_, response.inode().attributes(), Access::kRead);
+      if (std::same_as<Message, proto::GetExtents::Response>) return status;
+      if (!status.is_ok() && response.has_inode()) response.mutable_inode()->clear_only_extent();
+    } else if constexpr (std::same_as<Message, proto::ReadDirectory::Response>) {
+      for (auto& entry : *response.mutable_entries()) DCFS_RETURN_IF_ERROR(restrict_extents(entry));
+    }
+    return {};
+  }
+  // The purge of a trash entry then does not have the rights of root's group.
+  Status squash_trash_user(proto::TrashUser& user) const;
   static void remove_tokens(google::protobuf::Message& request);
   void add_read_tokens(google::protobuf::Message& response) const;
 

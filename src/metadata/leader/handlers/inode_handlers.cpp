@@ -1,6 +1,7 @@
 #include "cluster/attribute_changes.h"
 #include "cluster/ownership.h"
 #include "common/timeouts.h"
+#include "metadata/leader/access/root_squash.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/handlers/participant.h"
 #include "metadata/leader/mutation.h"
@@ -110,6 +111,8 @@ Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
   const Range range = Range::from_proto(request.range()).expand_to_blocks();
   leadership.write_leases.recall_if_fragmented(inode_id, session_id);
   DCFS_CO_ASSIGN_OR_RETURN(Claim claim, co_await claim_for_writing(leadership, inode_id, range, session_id));
+  // A change of the owner or the mode recalls the lease, so the check of each commit under it has the same result.
+  DCFS_CO_RETURN_IF_ERROR(check_squashed_access(leadership, session_id, inode_id, get_lease_access(request)));
   if (request.checks_execution())
     DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, inode_id, session_id));
   co_await leadership.sessions.wait_for_page_invalidations(inode_id, session_id);
@@ -201,8 +204,11 @@ Response<proto::AcquireWriteLease> handle_request(Leadership& leadership,
   proto::AcquireWriteLease::Response response;
   response.set_is_size_watched(co_await is_size_watched(leadership, request));
   response.set_has_capabilities(has_capabilities(leadership.get_state(), outcome.inode()));
-  response.set_is_quota_exempt(request.purpose() != proto::AcquireWriteLease::WRITING &&
-                               leadership.volumes.has_reached_byte_limit(outcome.inode().volume_id()));
+  response.set_is_quota_exempt(
+      request.purpose() != proto::AcquireWriteLease::WRITING &&
+      (leadership.volumes.has_reached_byte_limit(outcome.inode().volume_id()) ||
+       !check_squashed_access(leadership, request.header().session_id(), request.inode_id(), InodeAccess::kWrite)
+            .is_ok()));
   *response.mutable_granted() = outcome.write_lease().range();
   *response.mutable_write_lease() = outcome.write_lease().order();
   *response.mutable_inode() = lease_outcome_attributes(leadership, outcome.inode(), request.header().session_id());
