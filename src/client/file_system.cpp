@@ -56,7 +56,10 @@ struct FileSystem::Components : client::SessionObserver {
         stripe_ids(sessions),
         write_scheduler(stripe_writer, space_credit, stripe_ids, get_memory_share(options, kWriteShare)),
         reader(stripe_reader, metadata, metadata_cache, get_memory_share(options, kDataCacheShare)),
-        files({sessions, metadata, stripe_ids, write_scheduler}) {}
+        files({sessions, metadata, stripe_ids, write_scheduler}) {
+    cluster.set_io_timeout_extension(options.io_timeout_extension);
+    stripe_reader.set_credential_check([this] { return sessions.check_credential(); });
+  }
 
   void handle_recall(const proto::Recall& recall) override {
     metadata_cache.handle_recall(recall.inode_id(), recall.order());
@@ -134,7 +137,6 @@ struct FileSystem::Components : client::SessionObserver {
   client::FileReader reader;
   client::OpenFileTable files;
   client::StatisticsRecorder statistics{files, metadata_cache};
-  bool is_pausing = false;
 };
 
 FileSystem::FileSystem(ClusterClient& cluster, FileSystemOptions options)
@@ -154,7 +156,6 @@ Task<Status> FileSystem::disconnect() {
 }
 
 Task<> FileSystem::set_pausing(bool is_pausing) {
-  components_->is_pausing = is_pausing;
   co_await components_->sessions.set_pausing(is_pausing);
   if (!is_pausing) co_return;
   // After a timeout the writes remain buffered, and their handles report any loss.
@@ -285,11 +286,12 @@ Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buf
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
   const uint64_t length = data.size();
+  if (components_->sessions.is_pausing()) DCFS_CO_RETURN_IF_ERROR(co_await state->file->session.announce_pause());
   client::RangeLock range_lock;
   auto result = co_await client::FileWrite(state, range_lock, components_->make_guard(std::move(caller)))
                     .run(offset, std::move(data), options);
   // set_pausing() has not committed this write.
-  if (components_->is_pausing && result.is_ok()) {
+  if (components_->sessions.is_pausing() && result.is_ok()) {
     // After a timeout the write remains buffered, so a repetition of the call could append it twice.
     std::ignore = co_await state->file->sync();
     if (!state->write_error.is_ok()) result = state->write_error;

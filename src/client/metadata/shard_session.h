@@ -70,6 +70,8 @@ struct SessionContext {
   Duration timeout_extension;  // Added to the timeout of each call.
   StallDetector stall_detector;
   std::shared_ptr<RestartLog> restart_log = create_restart_log();
+  mutable TimePoint last_timeout_time = TimePoint::min();  // Of a call to any shard.
+  bool is_pausing = false;                                 // See FileSystem::set_pausing().
 };
 
 // Keeps a session with one shard: opens it on demand, renews it, receives its recalls, and closes it when it is idle.
@@ -115,7 +117,11 @@ class ShardSession {
   Task<Status> wait_until_listed(InodeId inode);
   // FileSystem::set_pausing().
   Task<> set_pausing(bool is_pausing);
+  // Call it before taking a lock or buffering a write. If the client is pausing, it waits until the shard knows that.
+  Task<Status> announce_pause();
   bool is_pause_announced() const { return is_pause_announced_; }
+  // Returns the shard's error while it denies this client a session.
+  const Status& get_refusal() const { return refusal_; }
   // Returns an error if the shard has been silent for kOperationTimeout, all of it after `start`.
   Status check_reachable(TimePoint start) const;
   // Drops the read leases if `term` is new.
@@ -130,6 +136,8 @@ class ShardSession {
   // Keeps the stripe id ranges from `first_id` on open, and the write leases on `inode` in spite of a recall, for as
   // long as the client's writes advance.
   Pin pin_writes(InodeId inode, StripeId first_id);
+  // A shard serves requests in order, so the commits of one client's many files must wait here and not there.
+  Task<Semaphore::Permit> admit_commit() { return running_commits_.acquire(); }
   // For a change inside another request. No renewal extends this deadline.
   proto::RequestDeadline make_fixed_deadline(MutationGuard guard);
   bool has_feature(Feature feature) const { return context_.cluster.get_map().has_feature(feature); }
@@ -162,7 +170,12 @@ class ShardSession {
     const Pin pin = pin_session();
     // A client that was fenced while it was paused finds out here, while the request is still safe to send.
     DCFS_CO_RETURN_IF_ERROR(co_await wait_for_renewal(limit, /*accepts_late_renewal=*/true));
-    if (guard) DCFS_CO_RETURN_IF_ERROR(guard(get_time()));
+    while (guard) {
+      DCFS_CO_ASSIGN_OR_RETURN(const TimePoint expiry_time, guard(get_time()));
+      if (expiry_time != kUndecidedExpiryTime) break;
+      co_await wait_for_guard(guard, expiry_time);
+      DCFS_CO_RETURN_IF_ERROR(co_await wait_for_renewal(limit, /*accepts_late_renewal=*/true));
+    }
     PendingMutation<Method> pending(*this, std::move(request));
     proto::RequestHeader& header = *pending.request.mutable_header();
     if (kChangesState<Method> && timeout != kNoTimeout) pending_requests_.set_deadline(header, std::move(guard));
@@ -290,6 +303,7 @@ class ShardSession {
   }
 
   static constexpr Duration kRetryDelay = 50ms;
+  static constexpr uint64_t kMaxRunningCommitCount = 512;
 
   Task<> run();
   Task<> open_session();
@@ -306,6 +320,8 @@ class ShardSession {
   void update_restart_record() const;
   void request_renewal();
   void extend_validity(TimePoint send_time);
+  // True if a call that began at `start_time` may have waited behind one that has timed out in this shard's outage.
+  bool follows_timeout(TimePoint start_time) const;
   // A late renewal does not make the session valid, but shows that it was open after `timeout.start_time`.
   Task<Status> wait_for_renewal(Timeout timeout, bool accepts_late_renewal);
   Duration get_remaining_time(Timeout timeout, TimePoint last_progress_time) const;
@@ -340,6 +356,7 @@ class ShardSession {
   uint64_t read_revocation_count_ = 0;     // The `revocation_count` of its latest renewal.
   TimePoint valid_until_ = TimePoint::min();
   TimePoint last_timeout_time_ = TimePoint::min();
+  TimePoint opening_time_ = TimePoint::max();      // Since when it has called the shard without a break.
   TimePoint last_answer_time_ = TimePoint::min();  // Of a leader whose log advances.
   std::vector<InodeId> listed_inodes_;  // Open by both the last answered renewal and the one in flight. Ascending.
   bool is_listing_due_ = false;         // The next renewal does not wait for its interval.
@@ -359,6 +376,7 @@ class ShardSession {
   std::vector<proto::Recall> queued_releases_;
   TimePoint release_deadline_ = TimePoint::max();
 
+  Semaphore running_commits_{kMaxRunningCommitCount};
   Condition validity_changed_;
   Condition renewal_needed_;
   Condition release_queued_;
@@ -379,6 +397,9 @@ class SessionTable {
   // Returns the earliest expiry of a valid session, or TimePoint::max().
   TimePoint get_next_expiry_time() const;
   Task<> set_pausing(bool is_pausing);
+  bool is_pausing() const { return context_.is_pausing; }
+  // Returns an error while any shard denies this client's credential.
+  Status check_credential() const;
   Task<Status> close_all();
 
  private:
