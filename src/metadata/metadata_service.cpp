@@ -97,6 +97,11 @@ class ShardStateMachine final : public StateMachine {
     return metadata::apply_command(shard_id_, log_index, parsed_command, transaction, observer_).SerializeAsString();
   }
 
+  void observe_applied_command(std::string_view command) override {
+    if (proto::ShardCommand parsed_command; parsed_command.ParseFromArray(command.data(), command.size()))
+      late_sessions_.observe_command(parsed_command);
+  }
+
   KeyValueReader::ReadFunction make_prefetch_function(uint64_t log_index, std::string_view command) const override {
     return metadata::make_command_prefetch(shard_id_, log_index, command);
   }
@@ -208,7 +213,7 @@ class MetadataService::Dispatcher {
     service_.add_method<Method>(
         minimum_role,
         [this](Method::Request request, CallContext& context) {
-          return dispatch<Method, kServesTeams>(std::move(request), context.credential_id);
+          return dispatch<Method, kServesTeams>(std::move(request), context.caller_role, context.credential_id);
         },
         kIsCancellable<Method> ? OnCancellation::kStop : OnCancellation::kContinue);
   }
@@ -224,7 +229,13 @@ class MetadataService::Dispatcher {
   }
 
   template <typename Method, bool kServesTeams>
-  metadata::Response<Method> dispatch(Method::Request request, CredentialId credential_id) {
+  metadata::Response<Method> dispatch(Method::Request request, Role caller_role, CredentialId credential_id) {
+    // Only the map tells whether client.pem is revoked, and the minimum client level. The urgent methods access no
+    // file, and keep the sessions from expiring meanwhile.
+    const bool is_client_call = caller_role == Role::kClient || (kServesTeams && caller_role != Role::kServer);
+    if (!kIsUrgent<Method> && is_client_call && cluster_.get_map().get_epoch() == 0) {
+      co_return Status(ErrorCode::kUnavailable, "the server has no cluster map yet");
+    }
     Semaphore::Permit start_permit;
     if constexpr (!kIsUrgent<Method>) start_permit = co_await starting_calls_.acquire();
     const ShardId shard_id = request.header().shard_id();

@@ -14,6 +14,7 @@
 #include "admin/recovery/lineage_choice.h"
 #include "admin/recovery/manager_rewriter.h"
 #include "admin/recovery/move_confirmation.h"
+#include "admin/recovery/protection_plan.h"
 #include "admin/recovery/recovery_lock.h"
 #include "admin/recovery/recovery_plan.h"
 #include "admin/recovery/remote_export.h"
@@ -34,6 +35,7 @@ struct LostGroup {
   std::vector<proto::RaftMember> members;
   std::optional<GroupImport> import;
   proto::RaftGeneration generation;
+  uint64_t min_term = 0;  // At the time of the plan, replicas below it were superseded.
 };
 
 proto::RaftGroupRecord make_record(RaftGroupId id, const auto& members, const Address& leader_address) {
@@ -83,6 +85,12 @@ class Recovery {
     for (const auto& [id, group] : lost_groups_) {
       options_.report(fmt::format("Recovering {} {}.", describe_raft_group(id), group.source.description));
     }
+    if (backup_ == nullptr && !lost_groups_.empty()) {
+      options_.report(
+          "A replica can be older than the latest backup. If there is one, `dcfs metadata restore` takes the newer of "
+          "the two.");
+    }
+    if (is_manager_lost()) std::ranges::for_each(protection_.messages, options_.report);
     if (fixes_shard_count()) {
       options_.report(
           fmt::format("Setting {} to {}, because servers that the backup does not list may have more. Set it back once "
@@ -131,6 +139,12 @@ class Recovery {
         co_return Status(ErrorCode::kStaleVersion,
                          "the backup is intact, but a newer backup or release-backup has released its stripes, so a "
                          "restore would lose the files that were compacted since");
+      }
+      if (position->term() < survey_.get_min_term(id) && statistics.released_log_index() != position->index()) {
+        co_return make_error(ErrorCode::kStaleVersion,
+                             "the backup is intact, but {} was recovered from a state that does not protect its "
+                             "stripes, so a restore may lose files",
+                             describe_raft_group(id));
       }
     }
     options_.report(fmt::format("The backup of {:%F %T} UTC is usable: it is intact, and the latest of this cluster.",
@@ -183,8 +197,14 @@ class Recovery {
       lost_groups_.clear();
       postponed_shards_.clear();
       missing_source_ = {};
+      const Status lineage_status = co_await check_lineages(backup_lineage, lost_ids.contains(kManagerRaftGroup));
+      // The terms of different lineages are not comparable.
+      if (lineage_status.is_ok() && is_surveyed_lineage(backup_lineage.id)) {
+        DCFS_CO_ASSIGN_OR_RETURN(const bool has_outdated_group, supersede_groups_behind_backup());
+        if (has_outdated_group) continue;
+      }
       if (lost_ids.empty()) co_return Status();
-      DCFS_CO_RETURN_IF_ERROR(co_await check_lineages(backup_lineage, lost_ids.contains(kManagerRaftGroup)));
+      DCFS_CO_RETURN_IF_ERROR(lineage_status);
       for (const auto& server : survey_.get_servers())
         DCFS_CO_RETURN_IF_ERROR(check_stopped_replicas(server, lost_ids));
       for (const RaftGroupId id : lost_ids) {
@@ -195,6 +215,7 @@ class Recovery {
       DCFS_CO_ASSIGN_OR_RETURN(drives_, co_await survey_.survey_drives());
       const uint32_t implied_count = std::max(count_raft_groups(drives_, get_map()), 1 + count_possible_shards());
       has_changes = (!is_rehearsal() && survey_.add_addresses(get_map())) || implied_count > group_count_;
+      has_changes |= supersede_groups_behind_map();
       group_count_ = std::max(group_count_, implied_count);
     }
     DCFS_CO_ASSIGN_OR_RETURN(lineage_, choose_lineage({survey_, drives_, get_map(), surveyed_lineage_}, options_));
@@ -206,11 +227,54 @@ class Recovery {
     } else {
       DCFS_CO_RETURN_IF_ERROR(survey_.get_id_conflict());
     }
-    for (auto& [id, group] : lost_groups_) group.members = choose_members(survey_, get_map(), id);
+    for (const auto& [id, group] : lost_groups_) {
+      if (id == kManagerRaftGroup || group.source.kind != StateSource::Kind::kSurvivor) continue;
+      if (backup_ == nullptr && !options_.accepts_former_member)
+        DCFS_CO_RETURN_IF_ERROR(check_survivor_is_member(survey_, get_map(), id));
+    }
+    protection_ = is_manager_lost() ? plan_protection(get_map(), survey_.get_servers(), drives_)
+                                    : ProtectionPlan{.settings = get_map().get_settings()};
+    for (auto& [id, group] : lost_groups_) {
+      group.members = choose_members(survey_, get_map(), protection_.settings, id);
+      group.min_term = survey_.get_min_term(id);
+    }
     DCFS_CO_RETURN_IF_ERROR(co_await survey_.check_hidden_replicas(list_lost_ids()));
     witness_set_ = find_latest_witness_set(survey_, get_map(), lineage_.id);
     if (!witness_set_ || options_.is_forced || is_rehearsal()) co_return Status();
     co_return check_fence_coverage(*witness_set_, survey_.list_server_ids());
+  }
+
+  bool is_surveyed_lineage(std::optional<uint64_t> id) const {
+    return id && (!surveyed_lineage_ || surveyed_lineage_->id == *id);
+  }
+
+  // The servers that knew of a generation may have lost their directories. Returns true if the survey has changed.
+  Result<bool> supersede_groups_behind_backup() {
+    bool has_changes = false;
+    for (const proto::BackupRecord::Group& group : backup_->get_header().groups()) {
+      const RaftGroupId id = group.raft_group_id();
+      uint64_t min_term = get_first_term(group.position().term());
+      if (lacks_backup_position(survey_, id, group.position())) {
+        if (!options_.trusts_backup) {
+          return make_error(ErrorCode::kStaleVersion,
+                            "{} has a quorum, but was rolled back and lacks changes that the backup has. Pass "
+                            "--trust-backup to replace it, which loses its changes since the rollback",
+                            describe_raft_group(id));
+        }
+        min_term += kTermsPerGeneration;
+      }
+      has_changes |= survey_.supersede_replicas(id, min_term);
+    }
+    return has_changes;
+  }
+
+  // Likewise for the generations in the manager's state.
+  bool supersede_groups_behind_map() {
+    if (!is_surveyed_lineage(find_lineage_id(get_map()))) return false;
+    bool has_changes = false;
+    for (RaftGroupId id = get_raft_group_of_shard(0); id < group_count_; ++id)
+      has_changes |= survey_.supersede_replicas(id, get_map().get_published_first_term(id));
+    return has_changes;
   }
 
   Task<Status> check_lineages(BackupLineage backup_lineage, bool has_lost_manager) {
@@ -357,20 +421,20 @@ class Recovery {
     const std::vector<Status> import_statuses = co_await when_all(std::move(imports));
 
     // These come first, because another recovery, or the repair of a group that has returned, can cancel an import.
-    DCFS_CO_RETURN_IF_ERROR(co_await lock_.confirm());
+    DCFS_CO_RETURN_IF_ERROR(co_await suspend_lost_groups());
     std::set<RaftGroupId> pending_ids = list_lost_ids();
     DCFS_CO_RETURN_IF_ERROR(co_await check_groups_are_lost(pending_ids));
     for (const Status& status : import_statuses) DCFS_CO_RETURN_IF_ERROR(status);
     TimePoint check_time = get_time();
     // The manager is last, because its map lists the new replicas of the shards.
     for (const auto& [id, group] : lost_groups_ | std::views::reverse) {
-      // Activations can be slow, and this process may have been suspended.
+      // Activations can be slow, this process may have been paused, and the silent servers are not suspended.
       if (get_time() > check_time + timeouts::kMinLeaderAbsence) {
         DCFS_CO_RETURN_IF_ERROR(co_await check_groups_are_lost(pending_ids));
         check_time = get_time();
       }
-      DCFS_CO_RETURN_IF_ERROR(
-          co_await group.import->activate(group.generation, group.source.position.index(), lock_.get_recovery_id()));
+      DCFS_CO_RETURN_IF_ERROR(co_await group.import->activate(group.generation, group.source.position.index(),
+                                                              get_max_replaced_position(id), lock_.get_recovery_id()));
       pending_ids.erase(id);
     }
     co_return co_await announce_generations();
@@ -392,7 +456,11 @@ class Recovery {
     DCFS_CO_ASSIGN_OR_RETURN(const FenceOutcome outcome,
                              co_await fence_servers(cluster_.get_endpoint(), survey_, std::move(request)));
     witness_set_ = outcome.witness_set;
-    if (!options_.is_forced && !creates_copy()) co_return check_fence_coverage(*witness_set_, outcome.fenced_servers);
+    if (!options_.is_forced && !creates_copy()) {
+      DCFS_CO_RETURN_IF_ERROR(check_fence_coverage(*witness_set_, outcome.fenced_servers));
+      exclude_lost_witnesses(get_map(), *witness_set_, outcome.fenced_servers);
+      co_return Status();
+    }
     witness_set_->Clear();
     for (const ClusterSurvey::Server& server : survey_.get_servers()) {
       proto::WitnessSet::Witness& witness = *witness_set_->add_witnesses();
@@ -402,9 +470,30 @@ class Recovery {
     co_return Status();
   }
 
+  // From here on, no replica on a locked server can pass the position of its group's source.
+  Task<Status> suspend_lost_groups() {
+    RecoveryLock::Suspensions suspensions;
+    for (const auto& [id, group] : lost_groups_) {
+      suspensions.emplace_back().set_raft_group_id(id);
+      suspensions.back().mutable_new_members()->Assign(group.members.begin(), group.members.end());
+    }
+    DCFS_CO_ASSIGN_OR_RETURN(const auto replicas, co_await lock_.suspend_replicas(std::move(suspensions)));
+    for (const proto::SurveyServer::Replica& replica : replicas) {
+      if (lost_groups_.contains(replica.raft_group_id()))
+        DCFS_CO_RETURN_IF_ERROR(check_replica_is_replaceable(replica));
+    }
+    co_return Status();
+  }
+
   Task<Status> check_groups_are_lost(std::set<RaftGroupId> ids) {
     DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
-    for (const RaftGroupId id : ids) DCFS_CO_RETURN_IF_ERROR(check_source_is_current(id, lost_groups_.at(id).source));
+    for (const RaftGroupId id : ids) {
+      for (const ClusterSurvey::Replica& replica : survey_.list_replicas(id)) {
+        const bool is_running = replica.state->has_is_suspended() && !replica.state->is_suspended();
+        if (is_running || survey_.has_leader(id)) co_return make_return_error(id);
+        DCFS_CO_RETURN_IF_ERROR(check_replica_is_replaceable(*replica.state));
+      }
+    }
     co_return co_await survey_.check_hidden_replicas(std::move(ids));
   }
 
@@ -429,10 +518,19 @@ class Recovery {
     co_return Status();
   }
 
-  Status check_source_is_current(RaftGroupId id, const StateSource& source) const {
-    const std::vector<ClusterSurvey::Replica> replicas = survey_.list_replicas(id);
-    const bool is_outdated = !replicas.empty() && is_before(source.position, replicas.front().state->last_entry());
-    if (!is_outdated && !survey_.has_leader(id)) return {};
+  // A replica of a superseded generation may have any position.
+  proto::LogPosition get_max_replaced_position(RaftGroupId id) const {
+    proto::LogPosition generation_start;
+    generation_start.set_term(lost_groups_.at(id).min_term);
+    return std::max(generation_start, lost_groups_.at(id).source.position, is_before);
+  }
+
+  Status check_replica_is_replaceable(const proto::SurveyServer::Replica& replica) const {
+    const RaftGroupId id = replica.raft_group_id();
+    return is_before(get_max_replaced_position(id), replica.last_entry()) ? make_return_error(id) : Status();
+  }
+
+  static Status make_return_error(RaftGroupId id) {
     return make_error(ErrorCode::kStaleVersion, "replicas of {} have returned meanwhile, so it was not replaced",
                       describe_raft_group(id));
   }
@@ -443,6 +541,7 @@ class Recovery {
     if (group.source.kind == StateSource::Kind::kNone)
       last_counter = std::max(last_counter, choose_initial_id_floor(group.source));
     ShardRewriter rewriter(shard, first_term_, last_counter, get_backup_age(group.source));
+    if (group.source.kind == StateSource::Kind::kBackup) rewriter.set_backup_log_index(group.source.position.index());
     DCFS_CO_RETURN_IF_ERROR(co_await read_source(id, [&](proto::StatePage page) -> Task<Status> {
       DCFS_CO_ASSIGN_OR_RETURN(proto::StatePage rewritten, rewriter.rewrite_page(std::move(page)));
       co_return co_await group.import->add_page(std::move(rewritten));
@@ -473,8 +572,18 @@ class Recovery {
     manager::ManagerState state(store);
     state.apply(rewritten.change, store);
     manager::StateUpdate update(state);
-    for (RaftGroupId id = 0; id < group_count_; ++id) update.put_raft_group(describe_members(id));
+    for (RaftGroupId id = 0; id < group_count_; ++id) {
+      proto::RaftGroupRecord record = describe_members(id);
+      // A server that is down cannot report its diverged store again.
+      if (const proto::RaftGroupRecord* known = get_map().get_raft_groups().find(id); known && !is_map_of_ancestor())
+        *record.mutable_diverged_server_ids() = known->diverged_server_ids();
+      update.put_raft_group(std::move(record));
+    }
     if (fixes_shard_count()) update.put_setting(kShardCountKey, std::to_string(group_count_ - 1));
+    for (const auto& [key, value] : protection_.changed_settings) {
+      update.put_setting(key, value);
+      update.add_event(fmt::format("the recovery has set {} to {}", key, value));
+    }
     update.add_event(fmt::format("the manager was recovered {}", group.source.description));
     state.apply(update.get_change(), store);
     for (proto::StatePage& page : store.list_pages())
@@ -574,6 +683,7 @@ class Recovery {
   Status missing_source_;
   std::optional<manager::ManagerState> manager_state_;  // Set if the manager is lost.
   DriveSurveys drives_;
+  ProtectionPlan protection_;
   std::optional<proto::WitnessSet> witness_set_;
   uint64_t first_term_ = 0;
   std::optional<Lineage> surveyed_lineage_;

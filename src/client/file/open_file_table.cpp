@@ -1,5 +1,7 @@
 #include "client/file/open_file_table.h"
 
+#include <deque>
+
 #include <sys/stat.h>
 
 #include "client/file/file_attributes.h"
@@ -39,6 +41,7 @@ void fail_handles_after_lock_loss(OpenFile& file) {
 void OpenFileTable::set_kernel_cache(KernelCache* kernel) {
   size_tasks_.cancel();
   pages_.set_kernel(kernel);
+  store_credit_.release_excess();
 }
 
 Task<Result<proto::Attributes>> OpenFileTable::lookup(InodeId directory, std::string name, RemoteWrites remote_writes) {
@@ -205,6 +208,15 @@ Task<Result<proto::Attributes>> OpenFileTable::set_attributes(const proto::SetAt
   co_return co_await set_file_attributes(*file, request, std::move(guard));
 }
 
+Task<Result<std::shared_ptr<LeasePin>>> OpenFileTable::punch_hole(const proto::SetAttributes::Request& request,
+                                                                  MutationGuard guard) {
+  const std::shared_ptr<OpenFile> file = get_file(request.inode_id());
+  file->update_restart_record();
+  auto pin = std::make_shared<LeasePin>(file);
+  DCFS_CO_RETURN_IF_ERROR(co_await set_file_attributes(*file, request, std::move(guard), pin.get()));
+  co_return pin;
+}
+
 Task<Status> OpenFileTable::set_extended_attribute(const proto::SetExtendedAttribute::Request& request,
                                                    MutationGuard guard) {
   if (request.name() != kCapabilitiesAttribute)
@@ -282,7 +294,13 @@ Task<> OpenFileTable::refresh_size(InodeId inode) {
 Task<> OpenFileTable::correct_size(InodeId inode) {
   const std::shared_ptr<OpenFile> file = find_file(inode);
   if (!file) co_return;
-  std::ignore = co_await get_attributes(inode, RemoteWrites::kIncluded);
+  // get_attributes() keeps a known size that has changed during its request, even if the result shows a loss.
+  for (bool is_outdated = true; is_outdated;) {
+    const FileSize initial_size = file->size_watch.get_known_size();
+    const Result<proto::Attributes> attributes = co_await get_attributes(inode, RemoteWrites::kIncluded);
+    is_outdated = attributes.is_ok() &&
+                  FileSize::from_proto(*attributes) < std::min(initial_size, file->size_watch.get_known_size());
+  }
   if (has_kernel_cache()) co_await pages_.get_kernel()->update_size(inode);
 }
 
@@ -344,9 +362,17 @@ Task<Status> OpenFileTable::commit_before_pause() {
 }
 
 Task<Status> OpenFileTable::release_clean_leases() {
-  std::vector<std::shared_ptr<OpenFile>> releasing_files;
-  for (const auto& [inode, entry] : files_) {
-    std::shared_ptr<OpenFile> file = entry.lock();
+  // The caller may cancel it, and the commits of writes and recalls must not queue behind the remaining files.
+  constexpr size_t kMaxReleasingFileCount = 256;
+  std::deque<std::shared_ptr<OpenFile>> releasing_files;
+  for (auto entry = files_.begin(); entry != files_.end();) {
+    const InodeId inode = entry->first;
+    std::shared_ptr<OpenFile> file = entry->second.lock();
+    if (releasing_files.size() == kMaxReleasingFileCount) {
+      DCFS_CO_RETURN_IF_ERROR(co_await releasing_files.front()->pipeline.wait_for_release());
+      releasing_files.pop_front();
+    }
+    entry = files_.upper_bound(inode);
     if (!file->session.is_valid() || !file->pipeline.is_empty() || file->range_locks.contains(is_any_range_lock) ||
         file->leases.is_acquiring() || pages_.overlaps(inode, kWholeFile, LeaseKind::kWrite) ||
         !file->get_possibly_dirty_pages().is_empty()) {
@@ -387,7 +413,7 @@ std::shared_ptr<OpenFile> OpenFileTable::find_file(InodeId inode) const {
 
 std::shared_ptr<OpenFile> OpenFileTable::get_file(InodeId inode) {
   if (std::shared_ptr<OpenFile> file = find_file(inode)) return file;
-  std::shared_ptr<OpenFile> file(new OpenFile(context_, pages_, unseen_losses_, inode),
+  std::shared_ptr<OpenFile> file(new OpenFile(context_, pages_, store_credit_, unseen_losses_, inode),
                                  [this](const OpenFile* unused_file) {
                                    files_.erase(unused_file->inode);
                                    pages_.set_open(unused_file->inode, false);

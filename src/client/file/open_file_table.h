@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/file/lease_pin.h"
 #include "client/file/open_file.h"
 
 namespace dcfs::client {
@@ -12,7 +13,8 @@ namespace dcfs::client {
 // The handles of one client. A file stays here while it has a handle, a running operation or uncommitted writes.
 class OpenFileTable {
  public:
-  explicit OpenFileTable(WriteContext context) : context_(context), pages_(context.sessions) {}
+  explicit OpenFileTable(WriteContext context)
+      : context_(context), pages_(context.sessions), store_credit_(context.scheduler, pages_) {}
 
   void set_kernel_cache(KernelCache* kernel);
   bool has_kernel_cache() const { return pages_.get_kernel() != nullptr; }
@@ -36,6 +38,7 @@ class OpenFileTable {
 
   Task<Result<proto::Attributes>> get_attributes(InodeId inode, RemoteWrites remote_writes);
   Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request, MutationGuard guard);
+  Task<Result<std::shared_ptr<LeasePin>>> punch_hole(const proto::SetAttributes::Request& request, MutationGuard guard);
   // Lowers the known size, and the kernel's, if they count writes that another client has lost.
   Task<> correct_size(InodeId inode);
   Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request, MutationGuard guard);
@@ -81,6 +84,7 @@ class OpenFileTable {
 
   const WriteContext context_;
   CachedPages pages_;
+  StoreCredit store_credit_;
   UnseenLosses unseen_losses_;
   std::map<InodeId, std::weak_ptr<OpenFile>> files_;
   std::map<FileHandle, std::shared_ptr<Handle>> handles_;

@@ -62,12 +62,21 @@ Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::L
   }
   Duration timeout{};
   if (S_ISDIR(attributes.mode())) {
+    // The kernel lets root use any entry that has a timeout.
+    bool may_grant_timeout = !file_system_.squashes_root();
+    if (!may_grant_timeout && state_.directory_timeouts.find_cacheable_version(location.parent) != 0) {
+      const auto parent =
+          co_await file_system_.get_attributes(nodes_.get_inode(location.parent), RemoteWrites::kIgnored);
+      may_grant_timeout = parent.is_ok() && may_squashed_root_search(*parent) &&
+                          parent->version() == state_.directory_timeouts.find_cacheable_version(location.parent);
+    }
     lookup.required_node = state_.nested_mounts.find_protected_node(node);
     state_.nested_mounts.record_reply(lookup.thread);
     // The creation of an entry can sleep before it starts the timeout.
     const bool has_entry = nodes_.find_node(location) == node;
     node = nodes_.add_reference(node, location, lookup);
-    if (has_entry) timeout = state_.directory_timeouts.grant_entry_timeout(location, node, lookup.thread);
+    if (has_entry && may_grant_timeout)
+      timeout = state_.directory_timeouts.grant_entry_timeout(location, node, lookup.thread);
   } else {
     state_.file_locations.set_inode(location, node);
   }
@@ -204,6 +213,8 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
     if (auto removed = state_.ownerships.find_as_removed(node)) result = *std::move(removed);
   }
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
+  // A larger size that is announced during the request may be that of writes that were lost before it began.
+  const uint64_t confirmed_size = attributes.size();
   if (S_ISDIR(attributes.mode())) co_await timeouts.wait_for_outdated_entries(node, attributes);
   if (const auto count = link_removals_.find_required_count(attributes, request.get_caller().pid)) {
     // These need the size in the kernel, and show no count. stat(2) takes that even from a discarded reply.
@@ -218,6 +229,9 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   if (const auto cached = is_notifier ? state_.ownerships.find_as_removed(node) : std::nullopt) {
     attributes.set_modification_time_ns(cached->modification_time_ns());
   }
+  // SEEK_END and cached reads use the kernel's size instead of that in the reply.
+  if (file.fh != 0 && confirmed_size < state_.sizes.get_size(inode)) co_await file_system_.correct_known_size(inode);
+  if (file.fh != 0 && state_.sizes.may_need_lowering(inode)) co_await state_.sizes.update(inode);
   co_await (is_notifier ? state_.pages.prepare_entry_reply(attributes) : state_.pages.prepare_attribute_reply(inode));
   // Each attempt makes the kernel discard this reply, and SEEK_END then uses the cached size. It excludes writes.
   if (file.fh != 0) co_await state_.sizes.wait_for_lowering(inode);
@@ -228,6 +242,10 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   if (!is_notifier) raised_size = co_await state_.sizes.increase_kernel_size(inode, /*precedes_reply=*/true);
   if (file.fh != 0) state_.sizes.record_page_reader(inode, request.get_caller().pid);
   if (node == inode) state_.sizes.prepare_reply(attributes, request.get_caller().pid, raised_size);
+  if (!is_notifier && file.fh == 0 && confirmed_size < attributes.size()) {
+    state_.pages.discard_attribute_reply(inode);
+    attributes.set_size(confirmed_size);
+  }
   state_.ownerships.record_reply(node, attributes);
   const bool is_cacheable = cacheable_version == attributes.version() && !state_.nested_mounts.needs_each_walk(node);
   request.reply_attributes(
@@ -282,6 +300,8 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
                                      : file_system_.set_attributes(authorized, make_caller(request, state_)));
   } while (authorizer.should_repeat(result.get_status()));
   DCFS_CO_RETURN_IF_ERROR(result);
+  if (file_system_.squashes_root() && S_ISDIR(result->mode()) && !may_squashed_root_search(*result))
+    co_await state_.directory_timeouts.wait_for_outdated_entries(node, *result);
   co_await reply_with_changed_attributes(request, node, *std::move(result));
   co_return {};
 }
@@ -359,6 +379,7 @@ Task<Status> NamespaceOperations::create_link(Request& request, NodeId node, Nod
   state_.renames.start_sequence(request.get_caller().pid, get_time());
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
+    DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_link_source(node));
     auto attributes = co_await file_system_.link(nodes_.get_inode(node), nodes_.get_inode(directory), name,
                                                  authorizer.get_preconditions(), make_caller(request, state_));
     if (authorizer.should_repeat(attributes.get_status())) continue;

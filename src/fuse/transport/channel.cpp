@@ -133,6 +133,7 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const Ke
                         inherited ? RestartMemory::attach(UniqueDescriptor(inherited->restart_memory_descriptor))
                                   : RestartMemory::create());
   DCFS_RETURN_IF_ERROR(inherited ? adopt_session(*inherited) : mount_session(mount_point, fuse_options, operations));
+  commits_each_write_ = !is_block_mount_ && !fuse_options.is_asynchronous;
   mount_point_ = inherited ? MountPoint(inherited->mount_path, inherited->mount_device) : MountPoint(mount_point);
   request_slots_ = restart_memory_.open_request_slots(get_descriptor());
 
@@ -284,7 +285,9 @@ void Channel::amend_reply(ReplyKind kind, iovec reply) const {
     init.max_pages = max_page_count_;
     init.flags |= FUSE_MAX_PAGES | FUSE_INIT_EXT;
     if (can_map_direct_io_files_) init.flags2 |= kAllowSharedMmapFlag;
-  } else if (kind == ReplyKind::kOpen) {
+  } else if (kind == ReplyKind::kOpen && !can_map_direct_io_files_) {
+    // A shared mmap(2) with direct_io waits for parallel writes, and holds the lock of its address space meanwhile. A
+    // write of the same process needs that lock to pin its buffer, and so does the mount to inspect it.
     // The replies to OPEN and CREATE both end with a fuse_open_out.
     auto* end = reinterpret_cast<fuse_open_out*>(static_cast<char*>(reply.iov_base) + reply.iov_len);
     end[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
@@ -355,6 +358,8 @@ void Channel::process_request(std::span<char> bytes) {
     init_request_.assign(bytes.data(), bytes.size());
     if (init_handler_) init_handler_();
     can_map_direct_io_files_ &= (init.flags & FUSE_INIT_EXT) && (init.flags2 & kAllowSharedMmapFlag);
+  } else if (header->opcode == FUSE_WRITE && commits_each_write_) {
+    reinterpret_cast<fuse_write_in*>(header + 1)->flags |= O_DSYNC;
   } else if (header->opcode == FUSE_SYNCFS && !sync_device_) {  // Otherwise libfuse answers ENOSYS.
     header->opcode = FUSE_FSYNCDIR;
     request.size = header->len = sizeof(fuse_in_header) + sizeof(fuse_fsync_in);

@@ -50,6 +50,9 @@ void RaftCore::handle_election_timeout(TimePoint now) {
   const bool has_stalled = now > election_deadline_ + timeouts::kRaftHeartbeatInterval;
   if (leader_id_ != 0 && has_stalled && std::exchange(may_postpone_election_, false)) {
     election_deadline_ = now + timeouts::kRaftHeartbeatInterval + choose_duration(kMinShortTimeout, kMaxShortTimeout);
+  } else if (leader_id_ != 0 && has_apply_backlog_ && now < leader_contact_time_ + timeouts::kMaxElectionTimeout) {
+    election_deadline_ =
+        leader_contact_time_ + timeouts::kMaxElectionTimeout + choose_duration(kMinShortTimeout, kMaxShortTimeout);
   } else {
     start_election(Election::Kind::kPreVote, now);
   }
@@ -64,7 +67,7 @@ TimePoint RaftCore::get_deadline() const {
 // A cold election uses the observations of its supporters too, so they send pre-vote requests without campaigning.
 bool RaftCore::is_monitoring_voters() const {
   if (election_) return !is_probing();
-  if (leader_id_ != 0 || has_lost_state()) return false;
+  if (leader_id_ != 0 || has_lost_state() || is_suspended_) return false;
   return can_campaign() ? monitor_.has_recovering_voter()
                         : is_voter(monitor_.get_candidate_membership(), identity_.replica_id);
 }
@@ -115,6 +118,12 @@ void RaftCore::become_follower(TimePoint now) {
   transfer_deadline_ = TimePoint::min();
 }
 
+void RaftCore::set_suspended(bool is_suspended, TimePoint now) {
+  if (std::exchange(is_suspended_, is_suspended) == is_suspended) return;
+  become_follower(now);
+  monitor_.reset(is_recovering_);
+}
+
 // For a leader that knows of no successor. Its pre-vote tells the followers that it no longer leads.
 void RaftCore::resign_leadership(TimePoint now) {
   become_follower(now);
@@ -151,7 +160,7 @@ bool RaftCore::contradicts_committed_log(uint64_t index, uint64_t term) const {
   const uint64_t known_index = std::clamp(index, storage_.get_base_index(), get_commit_index());
   const uint64_t known_term = storage_.get_entry_term(known_index);
   return (index <= known_index && term > known_term) || (index >= known_index && term < known_term) ||
-         is_entry_superseded_by_term_gap(storage_.get_base(), index, term);
+         is_entry_superseded_by_term_gap(storage_.get_base().term_gaps(), index, term);
 }
 
 // More replicas were lost or rolled back than a group tolerates, and this one may be the only copy of those entries.
@@ -162,7 +171,8 @@ void RaftCore::record_divergence() {
 }
 
 Status RaftCore::check_snapshot(const proto::RaftLogBase& base) {
-  if (is_entry_superseded_by_term_gap(base, get_commit_index(), storage_.get_entry_term(get_commit_index())))
+  if (is_entry_superseded_by_term_gap(base.term_gaps(), get_commit_index(),
+                                      storage_.get_entry_term(get_commit_index())))
     record_divergence();
   return storage_.get_status();
 }
@@ -182,6 +192,12 @@ bool RaftCore::has_live_leader(TimePoint now) const {
 Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimePoint now) {
   detector_.remember_counters(request.remembered_counters());
   Vote::Response response;
+  if (is_suspended_) {
+    // With `has_better_log`, no cold election omits this voter.
+    response.set_has_better_log(true);
+    *response.mutable_header() = make_response_header();
+    return response;
+  }
   const Vote::Decision decision = decide_vote(request, now);
   const bool must_abstain = has_lost_state() || (decision == Vote::GRANTED && awaits_commit_mark());
   response.set_decision(must_abstain ? Vote::ABSTAINED : decision);
@@ -262,6 +278,7 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
 
 void RaftCore::handle_vote_response(const VoteTicket& ticket, Vote::Response response, TimePoint now) {
   if (response.lacks_committed_entry()) return record_divergence();
+  if (is_suspended_) return;
   detector_.remember_counters(response.remembered_counters());
   if (response.decision() == Vote::GRANTED && response.header().is_recovering() &&
       detector_.is_behind(ticket.voter_id, response.header().counter())) {
@@ -285,7 +302,7 @@ void RaftCore::handle_vote_response(const VoteTicket& ticket, Vote::Response res
 void RaftCore::start_election(Election::Kind kind, TimePoint now, uint64_t min_term) {
   become_follower(now);
   reset_election_timer(now);
-  if (!can_campaign() || awaits_commit_mark()) return;
+  if (!can_campaign() || awaits_commit_mark() || is_suspended_) return;
   if (kind != Election::Kind::kPreVote) {
     advance_term(std::max(storage_.get_term() + 1, min_term), now);
     voted_boot_id_ = boot_id_;
@@ -433,6 +450,11 @@ void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
     return become_follower(now);
   }
   if (storage_.get_membership_index() > commit_index_) return;
+  // Its heartbeats would keep the group from electing a replica that can serve.
+  if (is_tick && has_apply_backlog_ && storage_.get_applied_index() < leader_->get_first_index()) {
+    const std::optional<ReplicaId> follower_id = leader_->choose_follower_without_backlog();
+    if (follower_id && leader_->send_transfer(*follower_id, commit_index_, outbox)) return become_follower(now);
+  }
   const std::optional<ReplicaId> successor_id = leader_->choose_successor();
   if (!is_voter(storage_.get_membership(), identity_.replica_id)) {
     if (successor_id) leader_->send_transfer(*successor_id, commit_index_, outbox);
@@ -485,6 +507,7 @@ Result<Append::Response> RaftCore::handle_append_request(Append::Request request
     }
   }
   *response.mutable_header() = make_response_header();
+  response.set_has_apply_backlog(has_apply_backlog_);
   if (response.is_accepted()) {
     if (!is_probing()) slow_leader_ids_.assign(request.slow_leader_ids().begin(), request.slow_leader_ids().end());
     if (!request.slow_leader_ids().empty()) start_probe(request.probe_timeout_us() * 1us, now);

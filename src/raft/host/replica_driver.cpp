@@ -15,7 +15,23 @@ constexpr int kMaxAppliedEntriesPerStep = 256;
 constexpr Duration kMaxApplyDuration = timeouts::kRaftHeartbeatInterval / 10;
 // After that, a yield would let each other call advance by only one of its several turns.
 constexpr Duration kApplyPause = kMaxApplyDuration / 10;
+// It ends before the shortest election timeout, so a candidate knows of a backlog that its last leader left it.
+constexpr Duration kMaxBacklogAge = timeouts::kMinElectionTimeout * 2 / 3;
 constexpr Duration kVerificationInterval = 1s;
+
+void observe_applied_commands(RaftStorage& storage, StateMachine& state_machine) {
+  constexpr uint64_t kMaxEntryCount = 4096;
+  constexpr uint64_t kMaxBytes = 4 * kMiB;
+  const uint64_t applied_index = storage.get_applied_index();
+  const uint64_t max_remaining_bytes = storage.count_bytes_after(applied_index) + kMaxBytes;
+  uint64_t index = applied_index - std::min(kMaxEntryCount, applied_index - storage.get_base_index());
+  while (storage.count_bytes_after(index) > max_remaining_bytes) ++index;
+  while (++index <= applied_index) {
+    const auto entry = storage.read_entry(index);
+    if (!entry) return;  // The store has failed, so the replica stops.
+    if (entry->has_command()) state_machine.observe_applied_command(entry->command());
+  }
+}
 
 Future<Status> make_ready_future() {
   Future<Status> future;
@@ -35,6 +51,7 @@ ReplicaDriver::ReplicaDriver(ReplicaIdentity identity, std::unique_ptr<RaftStora
       core_(identity, *storage_, get_random()(), get_time(), options_.absence_timeouts),
       current_sync_(make_ready_future()) {
   state_machine_ = factory_(*this);
+  observe_applied_commands(*storage_, *state_machine_);
   if (options_.commit_marks) exchange_commit_marks();
   // After a restart the server has a backlog of handshakes, and a cold election waits for this replica's requests.
   for (const auto& member : storage_->get_membership().members()) endpoint_.prioritize_peer(member.address());
@@ -107,6 +124,8 @@ void ReplicaDriver::run_step() {
   if (options_.commit_marks) exchange_commit_marks();
   const TimePoint now = get_time();
   if (now >= core_.get_deadline()) core_.set_thread_times({measure_load(), Executor::get_current().get_wakeup_delay()});
+  core_.set_has_apply_backlog(apply_backlog_.measure_age(core_.get_commit_index(), get_applied_index(), now) >
+                              kMaxBacklogAge);
   send_requests(core_.poll(now));
   if (storage_->needs_sync()) sync_requested_.notify_all();
   if (!is_serving()) stop_serving();
@@ -296,6 +315,7 @@ Result<ReplicaDriver::DeferredResponse<Vote>> ReplicaDriver::handle_request(cons
 }
 
 Result<ReplicaDriver::DeferredResponse<Append>> ReplicaDriver::handle_request(Append::Request request) {
+  DCFS_RETURN_IF_ERROR(check_not_suspended());
   record_address(request.header().source_replica_id(), request.header().source_address());
   const bool has_entries = !request.entries().empty();
   request_step();
@@ -313,6 +333,7 @@ Result<ReplicaDriver::DeferredResponse<Append>> ReplicaDriver::handle_request(Ap
 
 Result<ReplicaDriver::DeferredResponse<proto::InstallRaftSnapshot>> ReplicaDriver::handle_request(
     const proto::InstallRaftSnapshot::Request& chunk) {
+  DCFS_RETURN_IF_ERROR(check_not_suspended());
   const proto::RaftLogBase& base = chunk.base();
   if (base.membership_index() > base.index()) {
     return make_error(ErrorCode::kInvalidArgument, "snapshot has membership_index {} above its index {}",
@@ -354,6 +375,17 @@ Status ReplicaDriver::make_not_leader_error() const {
 Status ReplicaDriver::check_serving() const {
   DCFS_RETURN_IF_ERROR(check_store());
   return is_serving() ? Status() : make_not_leader_error();
+}
+
+Status ReplicaDriver::check_not_suspended() const {
+  if (!is_suspended()) return {};
+  return make_error(ErrorCode::kUnavailable, "a recovery has suspended replica {} of Raft group {}",
+                    identity_.replica_id, identity_.raft_group_id);
+}
+
+void ReplicaDriver::set_suspended(bool is_suspended) {
+  core_.set_suspended(is_suspended, get_time());
+  request_step();
 }
 
 Status ReplicaDriver::check_ready_for_transfer() const {
@@ -436,6 +468,10 @@ Result<Future<Status>> ReplicaDriver::transfer_leadership(ReplicaId replica_id) 
 
 proto::LogPosition ReplicaDriver::get_last_position() const {
   return make_log_position(storage_->get_last_term(), storage_->get_last_index());
+}
+
+proto::LogPosition ReplicaDriver::get_commit_position() const {
+  return make_log_position(storage_->get_entry_term(core_.get_commit_index()), core_.get_commit_index());
 }
 
 Result<proto::OpenStateExport::Response> ReplicaDriver::open_export(proto::OpenStateExport::Kind kind) {

@@ -4,6 +4,7 @@
 
 #include "raft/core/member_addresses.h"
 #include "raft/core/raft_core.h"
+#include "raft/host/apply_backlog.h"
 #include "raft/host/leader_prober.h"
 #include "raft/host/replica.h"
 #include "raft/host/snapshot_sender.h"
@@ -60,6 +61,13 @@ class ReplicaDriver final : public Replica {
   Result<Future<Status>> transfer_leadership(ReplicaId replica_id);
 
   proto::LogPosition get_last_position() const;
+  // Returns the position of the last entry that this replica knows to be committed.
+  proto::LogPosition get_commit_position() const;
+  TermGaps list_term_gaps() const { return storage_->describe_prefix(storage_->get_last_index()).term_gaps(); }
+  bool has_lost_state() const { return core_.has_lost_state(); }
+  // A suspended replica neither votes nor appends.
+  void set_suspended(bool is_suspended);
+  bool is_suspended() const { return core_.is_suspended(); }
   StateExporter& get_exporter() { return exporter_; }
   Result<proto::OpenStateExport::Response> open_export(proto::OpenStateExport::Kind kind);
 
@@ -99,6 +107,7 @@ class ReplicaDriver final : public Replica {
 
   bool is_serving() const { return core_.is_leader() && serving_term_ == get_term(); }
   Status check_serving() const;
+  Status check_not_suspended() const;
   Status check_ready_for_transfer() const;
   Status make_not_leader_error() const;
   void start_serving();
@@ -131,6 +140,7 @@ class ReplicaDriver final : public Replica {
   Duration load_cpu_time_{};
   bool is_step_requested_ = false;
   std::optional<TimePoint> apply_resume_time_;  // Set while a backlog of entries gives way to the thread's other work.
+  ApplyBacklog apply_backlog_;
   uint64_t prefetched_index_ = 0;
   bool is_prefetching_ = false;
   Condition step_requested_;

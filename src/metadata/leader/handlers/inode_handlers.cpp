@@ -1,6 +1,7 @@
 #include "cluster/attribute_changes.h"
 #include "cluster/ownership.h"
 #include "common/timeouts.h"
+#include "metadata/leader/access/root_squash.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/handlers/participant.h"
 #include "metadata/leader/mutation.h"
@@ -29,6 +30,31 @@ Task<Result<Claim>> claim_for_writing(Leadership& leadership, InodeId inode_id, 
                            co_await leadership.claims.acquire_unless_in_doubt(inode_id, ClaimMode::kWrite, range));
   co_await recall_write_leases(leadership, inode_id, range, session_id);
   co_await recall_read_leases(leadership, inode_id, session_id);
+  co_return std::move(claim);
+}
+
+Task<Status> prepare_content_change(Leadership& leadership, InodeId inode_id, SessionId session_id) {
+  DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, inode_id, session_id));
+  co_await leadership.sessions.wait_for_page_invalidations(inode_id, session_id);
+  co_return Status();
+}
+
+// A mount delays its recalls during a punch, so that must not wait for the claims that wait for them. Under the write
+// lease of the whole file it needs no more than a commit does. Propose it without a further suspension.
+Task<Result<Claim>> claim_for_attribute_change(Leadership& leadership, const proto::SetAttributes::Request& request) {
+  const InodeId inode_id = request.inode_id();
+  const SessionId session_id = request.header().session_id();
+  const auto is_leased_punch = [&] {
+    return request.has_punch_hole() && leadership.write_leases.has_range_locked(session_id, inode_id, kWholeFile) &&
+           !leadership.claims.has_claim(inode_id, ClaimMode::kExclusive);
+  };
+  if (is_leased_punch()) {
+    DCFS_CO_RETURN_IF_ERROR(co_await prepare_content_change(leadership, inode_id, session_id));
+    if (is_leased_punch()) co_return leadership.claims.enqueue(inode_id, ClaimMode::kUpdate);
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(Claim claim, co_await claim_for_writing(leadership, inode_id, kWholeFile, session_id));
+  if (changes_contents(request))
+    DCFS_CO_RETURN_IF_ERROR(co_await prepare_content_change(leadership, inode_id, session_id));
   co_return std::move(claim);
 }
 
@@ -85,6 +111,8 @@ Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
   const Range range = Range::from_proto(request.range()).expand_to_blocks();
   leadership.write_leases.recall_if_fragmented(inode_id, session_id);
   DCFS_CO_ASSIGN_OR_RETURN(Claim claim, co_await claim_for_writing(leadership, inode_id, range, session_id));
+  // A change of the owner or the mode recalls the lease, so the check of each commit under it has the same result.
+  DCFS_CO_RETURN_IF_ERROR(check_squashed_access(leadership, session_id, inode_id, get_lease_access(request)));
   if (request.checks_execution())
     DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, inode_id, session_id));
   co_await leadership.sessions.wait_for_page_invalidations(inode_id, session_id);
@@ -128,6 +156,52 @@ Task<std::optional<proto::HeldLock>> wait_for_lock(Leadership& leadership, const
   }
 }
 
+// Requests for equal locks on an inode form a queue, so that a release wakes only its head. Returns once the request is
+// the head, with the guard of the queue, or without one if it need not wait or `deadline` has passed.
+Task<std::optional<KeyedMutex::Guard>> wait_in_lock_queue(Leadership& leadership,
+                                                          const proto::SetLock::Request& request, TimePoint deadline) {
+  const proto::FileLock& lock = request.lock();
+  const auto has_conflict = [&](SessionId session_id) {
+    return find_conflicting_lock(leadership.get_state(), request.inode_id(), session_id, lock).has_value();
+  };
+  if (get_time() >= deadline || lock.type() == proto::FileLock::UNLOCKED) co_return std::nullopt;
+  // The owner's own locks may be what blocks the head.
+  const auto may_overtake = [&] { return !has_conflict(request.header().session_id()) && has_conflict(0); };
+  const std::string key = make_key(Table::kLocks, request.inode_id()) +
+                          fmt::format("{} {} {} {}", lock.is_flock(), static_cast<int>(lock.type()),
+                                      lock.range().begin(), lock.range().end());
+  std::optional<KeyedMutex::Guard> guard = leadership.key_mutex.try_lock(key);
+  if (guard) co_return guard;
+  Condition locked;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    guard.emplace(co_await leadership.key_mutex.lock(key));
+    locked.notify_all();
+  });
+  while (!guard && get_time() < deadline && !may_overtake())
+    co_await locked.wait_until(std::min(deadline, get_time() + timeouts::kRetryDelay));
+  co_return guard;
+}
+
+Task<Result<proto::Outcome>> try_set_lock(Leadership& leadership, const proto::SetLock::Request& request,
+                                          TimePoint deadline) {
+  std::optional<KeyedMutex::Guard> queue_guard = co_await wait_in_lock_queue(leadership, request, deadline);
+  co_await wait_for_lock(leadership, request, deadline);
+  TaskScope scope;
+  // The next waiter must see the outcome, but must not wait long for a confirmation from this one's client.
+  if (request.lock().type() != proto::FileLock::EXCLUSIVE) queue_guard.reset();
+  if (queue_guard) {
+    scope.spawn([&]() -> Task<> {
+      co_await sleep_for(timeouts::kMinSilenceTimeout);
+      queue_guard.reset();
+    });
+  }
+  proto::ShardCommand command = make_command(request.header());
+  *command.mutable_set_lock() = request;
+  if (get_time() >= deadline) command.mutable_set_lock()->clear_wait_ms();
+  co_return co_await leadership.propose(std::move(command));
+}
+
 proto::LockWaitChain find_holder_chain(const Leadership& leadership, const proto::SetLock::Request& request) {
   const auto conflict =
       find_conflicting_lock(leadership.get_state(), request.inode_id(), request.header().session_id(), request.lock());
@@ -145,19 +219,12 @@ Response<proto::SetAttributes> handle_request(Leadership& leadership, const prot
   auto response = make_changes_response<proto::SetAttributes>(
       co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
         DCFS_CO_RETURN_IF_ERROR(co_await check_size_quota(leadership, request));
-        DCFS_CO_ASSIGN_OR_RETURN(
-            const Claim claim,
-            co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, request.header().session_id()));
+        DCFS_CO_ASSIGN_OR_RETURN(const Claim claim, co_await claim_for_attribute_change(leadership, request));
         proto::ShardCommand command = make_command(request.header());
         *command.mutable_set_attributes() = request;
         command.mutable_set_attributes()->set_counts_as_truncation(request.has_punch_hole() &&
                                                                    leadership.has_feature(features::kCountedPunches));
-        if (changes_contents(request)) {
-          const SessionId session_id = request.header().session_id();
-          DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, request.inode_id(), session_id));
-          co_await leadership.sessions.wait_for_page_invalidations(request.inode_id(), session_id);
-          command.mutable_set_attributes()->set_clear_capabilities(true);
-        }
+        if (changes_contents(request)) command.mutable_set_attributes()->set_clear_capabilities(true);
         co_return co_await leadership.propose(std::move(command));
       }));
   if (response.is_ok()) response->set_is_size_watched(co_await is_size_watched(leadership, request));
@@ -183,8 +250,11 @@ Response<proto::AcquireWriteLease> handle_request(Leadership& leadership,
   proto::AcquireWriteLease::Response response;
   response.set_is_size_watched(co_await is_size_watched(leadership, request));
   response.set_has_capabilities(has_capabilities(leadership.get_state(), outcome.inode()));
-  response.set_is_quota_exempt(request.purpose() != proto::AcquireWriteLease::WRITING &&
-                               leadership.volumes.has_reached_byte_limit(outcome.inode().volume_id()));
+  response.set_is_quota_exempt(
+      request.purpose() != proto::AcquireWriteLease::WRITING &&
+      (leadership.volumes.has_reached_byte_limit(outcome.inode().volume_id()) ||
+       !check_squashed_access(leadership, request.header().session_id(), request.inode_id(), InodeAccess::kWrite)
+            .is_ok()));
   *response.mutable_granted() = outcome.write_lease().range();
   *response.mutable_write_lease() = outcome.write_lease().order();
   *response.mutable_inode() = lease_outcome_attributes(leadership, outcome.inode(), request.header().session_id());
@@ -233,13 +303,8 @@ Response<proto::SetLock> handle_request(Leadership& leadership, const proto::Set
   }
   DCFS_CO_RETURN_IF_ERROR(co_await wait_for_creation(leadership, request.inode_id()));
   const TimePoint deadline = get_time() + std::min<Duration>(request.wait_ms() * 1ms, timeouts::kMaxLongPollDuration);
-  DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome,
-                           co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
-                             co_await wait_for_lock(leadership, request, deadline);
-                             proto::ShardCommand command = make_command(request.header());
-                             *command.mutable_set_lock() = request;
-                             if (get_time() >= deadline) command.mutable_set_lock()->clear_wait_ms();
-                             co_return co_await leadership.propose(std::move(command));
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome, co_await run_mutation(leadership, request.header(), [&] {
+                             return try_set_lock(leadership, request, deadline);
                            }));
   if (outcome.has_conflict()) {
     *response.mutable_conflict() = outcome.conflict();

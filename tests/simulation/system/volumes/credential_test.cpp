@@ -20,6 +20,7 @@ const std::map<Role, std::string> kMethodsByRole = {
      "WatchManagerMap "},
     {Role::kAdministrator,
      " ActivateImport AnnounceGenerations ChangeMembership CheckStripes CloseStateExport ConfirmMoves "
+     "ConfirmDeletions "
      "ConfirmStateExport CreateCredential CreateReplica CreateVolume DeleteVolume EndNamespaceRepair EvictClient "
      "FenceDeletions FinalizeUpgrade ImportState InitializeCluster InspectClient LiftFence ListCredentials "
      "ListDanglingExtents ListStripes LockRecovery Methods OpenStateExport ProtectBackup PurgeUnlinkedInode "
@@ -28,7 +29,7 @@ const std::map<Role, std::string> kMethodsByRole = {
      "SurveyServer TransferLeadership UpdateCredential UpdateVolume VerifyJournal VerifyReplicas "
      "GetFirstOpenStripeId "},
     {Role::kServer,
-     " AppendRaftEntries ConfirmDeletions CopyExtents CountStripes DeleteReplica DeleteStripes Exchange "
+     " AppendRaftEntries CancelRecovery CopyExtents CountStripes DeleteReplica DeleteStripes Exchange "
      "ExchangeReplicaLocations FinishTransaction GetTransactionState Heartbeat InspectInode InstallRaftSnapshot "
      "InventorySlots ListBlockedGroups ListGenerations Method PollWitness PrepareRebuild PrepareTransaction "
      "PurgeDirectory RecordEvents RenewSessions ReportGroupTasks ReportLostWriters ReportSlots RequestRaftVote "
@@ -249,6 +250,21 @@ TEST_F(CredentialTest, ARestoreRevivesNoRevokedKey) {
   ASSERT_TRUE(update_team("kept", /*revokes=*/false).is_ok());
   EXPECT_EQ(read_own_file(kept), ErrorCode::kOk);
   EXPECT_NE(read_own_file(revoked), ErrorCode::kOk);
+}
+
+TEST_F(CredentialTest, ARevocationEndsAReadThatIsFetchingPieces) {
+  SimulatedClient& team = add_team("team", {"own:ro"});
+  const FileHandle handle = *cluster.run(team, [&] { return team.file_system->open(own_file, {}); });
+  cluster.set_drives_reachable(team, false);
+  std::optional<ErrorCode> code;
+  team.process->run_function([&] {
+    team.scope->spawn([&]() -> Task<> { code = (co_await team.file_system->read(handle, 0, 100'000)).get_code(); });
+  });
+  run_for(100ms);
+  ASSERT_TRUE(update_team("team", /*revokes=*/true).is_ok());
+  cluster.set_drives_reachable(team, true);
+  run_for(2s);
+  EXPECT_EQ(code, ErrorCode::kPermissionDenied);
 }
 
 }  // namespace
