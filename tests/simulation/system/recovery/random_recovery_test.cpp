@@ -4,16 +4,12 @@
 
 #include "admin/service_modes.h"
 #include "simulation/system/support/recovery_fixture.h"
+#include "simulation/system/support/seed_range.h"
 
 namespace dcfs {
 namespace {
 
 constexpr uint32_t kInitialServerCount = 14;
-
-uint64_t read_variable(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::stoull(text);
-}
 
 class RandomRecoveryTest : public testing::TestWithParam<uint64_t> {
  protected:
@@ -235,14 +231,8 @@ TEST_P(RandomRecoveryTestWithRacks, NoConfirmedFileIsLostIfAGroupElectsALeaderDu
   }
 }
 
-const uint64_t kFirstSeed = read_variable("DCFS_FIRST_SEED", 1);
-
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomRecoveryTest,
-                         testing::Range<uint64_t>(kFirstSeed, kFirstSeed + read_variable("DCFS_SEED_COUNT", 12)),
-                         testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomRecoveryTestWithRacks,
-                         testing::Range<uint64_t>(kFirstSeed, kFirstSeed + read_variable("DCFS_SEED_COUNT", 12)),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomRecoveryTest, make_seed_range(12), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomRecoveryTestWithRacks, make_seed_range(12), testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace dcfs
