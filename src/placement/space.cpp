@@ -31,8 +31,10 @@ SpaceBudget::SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t d
       group_width_(get_group_width(data_count, parity_count, domain_capacities.size() + parity_count - loss_count)),
       raw_limits_(group_width_ + 1) {
   const uint32_t rack_width = racks.get_group_width(data_count, parity_count);
-  const bool reserves_rack = racks.can_spare_rack(rack_width);
-  if (reserves_rack) group_width_ = rack_width;
+  reserves_rack_ = racks.can_spare_rack(rack_width);
+  if (reserves_rack_) group_width_ = rack_width;
+  // Racks that can spare none still bound the width. An empty `racks` has a maximum width of 0.
+  if (racks.get_max_width() > parity_count) group_width_ = std::min(group_width_, racks.get_max_width());
   new_group_width_ = rack_width;
   // Less capacity never holds more, so the worst loss is that of the largest domains. No reserve helps against a loss
   // that leaves too few for the narrowest stripe.
@@ -45,13 +47,13 @@ SpaceBudget::SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t d
   reserves_narrowing_ = survivor_count > 2 * parity_count;
   for (uint32_t width = parity_count + 1; width <= group_width_; ++width) {
     uint64_t survivor_bytes = get_placeable_bytes(survivors, clamp_width(width, survivors));
-    if (reserves_rack) survivor_bytes = std::min(survivor_bytes, racks.get_placeable_bytes_without_rack(width));
+    if (reserves_rack_) survivor_bytes = std::min(survivor_bytes, racks.get_placeable_bytes_without_rack(width));
     raw_limits_[width] = max_fill * survivor_bytes;
     if (raw_limits_[width] * get_data_fraction(width) <= total_bytes_) continue;
     total_bytes_ = raw_limits_[width] * get_data_fraction(width);
-    if (reserves_rack) new_group_width_ = width;
+    if (reserves_rack_) new_group_width_ = width;
     const uint64_t usable_raw_bytes =
-        reserves_rack ? racks.get_placeable_bytes(width) : get_placeable_bytes(sorted, clamp_width(width, sorted));
+        reserves_rack_ ? racks.get_placeable_bytes(width) : get_placeable_bytes(sorted, clamp_width(width, sorted));
     max_domain_raw_bytes_ = usable_raw_bytes / clamp_width(width, sorted);
     fill_limit_ = raw_limits_[width] / usable_raw_bytes;
   }

@@ -46,6 +46,8 @@ class SpaceBudget {
   // The width of new groups. Nothing narrows stripes because racks are unequal, so with a rack limit it is the best
   // one.
   uint32_t get_new_group_width() const { return new_group_width_; }
+  // True if what it permits also fits without any one rack.
+  bool reserves_rack() const { return reserves_rack_; }
   // The raw bytes that one domain can use, however large it is.
   uint64_t get_max_domain_raw_bytes() const { return max_domain_raw_bytes_; }
   // The fraction of that usable capacity which get_total_bytes() take.
@@ -69,6 +71,7 @@ class SpaceBudget {
   uint32_t parity_count_ = 0;
   uint32_t group_width_ = 0;
   uint32_t new_group_width_ = 0;
+  bool reserves_rack_ = false;
   bool reserves_narrowing_ = true;  // Of the stripes that are wider than `group_width_`.
   std::vector<double> raw_limits_;  // By stripe width, up to `group_width_`.
   double total_bytes_ = 0;

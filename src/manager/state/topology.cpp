@@ -115,7 +115,9 @@ void choose_budget(const ManagerState& state, std::vector<DriveId> lost_drives, 
     }
     const placement::SpaceBudget budget = compute_budget(earlier, state.get_settings());
     const double gain_bytes = budget.get_total_bytes() - topology.budget.get_total_bytes();
-    if (gain_bytes < 0 || (gain_bytes == 0 && earlier.added_capacities != replacements)) continue;
+    const bool is_worse = gain_bytes < 0 || (gain_bytes == 0 && earlier.added_capacities != replacements);
+    // Racks that can spare none may hold more, but not after the lost one has returned.
+    if (is_worse && (topology.budget.reserves_rack() || !budget.reserves_rack())) continue;
     topology.budget = budget;
     topology.lost_capacities = earlier.lost_capacities;
     topology.added_capacities = earlier.added_capacities;

@@ -77,6 +77,29 @@ TEST(RackSpaceTest, StripesAboveTheLimitAreNotHealthyAndGetNoWrites) {
   fixture.expect_contents();
 }
 
+// The 16 remaining servers would hold more at 8+3, but two racks take only six pieces of a stripe.
+TEST(RackSpaceTest, TheLossOfOneOfThreeLargeRacksLeavesTheCapacityUnchanged) {
+  RackFixture fixture(make_options(24, 3));
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_to_fraction(0.9));
+  const proto::GetCapacity::Response before = fixture.get_capacity();
+  ASSERT_TRUE(fixture.lose_servers(fixture.list_rack_of(0)));
+  fixture.run_for(5s);
+  const proto::GetCapacity::Response after = fixture.get_capacity();
+  EXPECT_EQ(after.total_bytes(), before.total_bytes());
+  EXPECT_NEAR(after.available_bytes(), before.available_bytes(), kMiB);
+  EXPECT_EQ(fixture.add_file_within_rack_limit().get_message(), "");
+}
+
+// Data beyond the old capacity would stop writes when the rack returns.
+TEST(RackSpaceTest, TheLossOfTheSmallestOfThreeRacksLeavesTheCapacityUnchanged) {
+  SimulatedClusterOptions options = make_options(18, 3);
+  for (ServerId id = 0; id < 18; id += 3) options.drive_sizes_by_server[id] = 16 * kMiB;
+  RackFixture fixture(options);
+  const uint64_t total_bytes = fixture.get_capacity().total_bytes();
+  ASSERT_TRUE(fixture.lose_servers(fixture.list_rack_of(0)));
+  EXPECT_EQ(fixture.get_capacity().total_bytes(), total_bytes);
+}
+
 // Racks of 5, 5, 5, 4 and 4 servers hold no more at 5+3 than at 4+3, but without server 0 they do.
 TEST(RackSpaceTest, TheLossOfAServerDoesNotWidenTheStripes) {
   SimulatedClusterOptions options = make_options(23, 5);
