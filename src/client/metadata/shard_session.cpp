@@ -267,7 +267,21 @@ Task<> ShardSession::renew_session() {
     if (send_time - last_use_time >= idle_timeout) break;
 
     const auto response = co_await call<proto::RenewSession>(request, kRenewalTimeout);
-    if (response.get_code() == ErrorCode::kPermissionDenied) mark_fenced();
+    if (response.get_code() == ErrorCode::kPermissionDenied) {
+      mark_fenced();
+      // If the credential becomes active again, the shard keeps this session, and its requests get no final answer.
+      tasks_.spawn([this, header = request.header()]() -> Task<> {
+        proto::CloseSession::Request closing;
+        *closing.mutable_header() = header;
+        ErrorCode code = ErrorCode::kPermissionDenied;
+        while (code == ErrorCode::kPermissionDenied || is_outcome_unknown(code)) {
+          co_await sleep_for(kSessionRenewalInterval);
+          // It keeps the unlinked files that are open until the next session has listed them.
+          if (id_ == 0 && !observer_.list_open_inodes(shard_).empty()) continue;
+          code = (co_await call<proto::CloseSession>(closing, timeouts::kCallTimeout)).get_code();
+        }
+      });
+    }
     if (id_ == 0) break;
     if (!response.is_ok()) {
       last_error_ = response.get_status();

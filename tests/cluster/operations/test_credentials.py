@@ -1,12 +1,15 @@
 """Team credentials through the commands, a mount and the Python package."""
 
+import contextlib
 import errno
+import fcntl
 import json
 import mmap
 import os
 import shutil
 import stat
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -153,3 +156,31 @@ def test_commands_select_the_valid_credential_of_a_name_after_a_restore(cluster)
             cluster.run_client_command(f"credential {command}", name)
         rows = json.loads(cluster.run_client_command("credential list", "--json").stdout)["credentials"]
         assert {row["state"] for row in rows} == expected_states
+
+
+def test_a_wait_for_a_lock_ends_after_a_short_expiry(cluster):
+    cluster.run_client_command("volume create", "own")
+    config = cluster.directory / "team/client.toml"
+    cluster.run_client_command("credential create", "team", "--volume", "own:rw", "--dir", config.parent)
+    package = import_package()
+    with package.Client(cluster.config) as client, client.open_raw("/own/lock", os.O_RDWR | os.O_CREAT) as holder:
+        holder.flock(fcntl.LOCK_EX)
+
+        def wait_for_lock():
+            with contextlib.suppress(OSError), package.Client(config) as team:
+                file = team.open_raw("/own/lock", os.O_RDWR)
+                is_open.set()
+                file.flock(fcntl.LOCK_EX)
+
+        is_open = threading.Event()
+        waiter = threading.Thread(target=wait_for_lock, daemon=True)
+        waiter.start()
+        assert is_open.wait(30)
+        time.sleep(1)
+        cluster.run_client_command("credential extend", "team", "--lifetime", "1s")
+        time.sleep(2.5)
+        cluster.run_client_command("credential extend", "team", "--lifetime", "1d")
+        time.sleep(4)
+        holder.flock(fcntl.LOCK_UN)
+        waiter.join(20)
+        assert not waiter.is_alive()
