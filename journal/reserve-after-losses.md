@@ -10,4 +10,4 @@ No data is at risk from the decision itself: every stripe has full parity when t
 and an operator who prefers the reserve to the space gets it with `dcfs remove`.
 
 The same holds for racks. After the rebuild of one, a second rack's loss in a nearly full cluster can make writes wait or give `ENOSPC`, also if the first has just returned and is not yet refilled.
-`fault_simulation --rack-faults` showed waits of 14 s there, and permits them.
+So can a rack and one more server that are `out` together, although the data survives them. `fault_simulation --rack-faults` showed both, and permits them.

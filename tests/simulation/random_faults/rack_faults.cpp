@@ -40,12 +40,13 @@ void FaultInjector::lose_first_domain() {
   if (lost_servers_.empty()) lose_domain();
 }
 
-// The reserve covers one rack. One that has returned replaces it only once rebalancing has refilled it.
+// The reserve covers one rack, and no further server. A rack that has returned renews it only once it is refilled.
 void FaultInjector::track_reserve() {
   const size_t old_count = affected_racks_.size();
   for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
     const DomainId rack = get_rack(cluster_.get_server(id).record);
-    if (budget_.is_impaired(rack) || lost_servers_.contains(id)) affected_racks_.insert(rack);
+    const bool is_beside_rack_fault = budget_.has_impaired_rack() && budget_.is_impaired(id);
+    if (budget_.is_impaired(rack) || lost_servers_.contains(id) || is_beside_rack_fault) affected_racks_.insert(rack);
   }
   if (old_count >= 2 || affected_racks_.size() < 2) return;
   const TimePoint now = simulator_.get_time();
