@@ -7,6 +7,7 @@
 #include "admin/background_process.h"
 #include "cli/mount_client.h"
 #include "client/upgrade/client_state.h"
+#include "cluster/lineage_succession.h"
 #include "cluster/volumes.h"
 #include "common/log.h"
 #include "common/timeouts.h"
@@ -43,8 +44,10 @@ Result<std::unique_ptr<ClientRuntime>> reconnect_cluster(const ClientConfig& con
                                                          const RestartMemory& memory) {
   DCFS_ASSIGN_OR_RETURN(const Credential credential, load_credential(config, memory));
   auto client = std::make_unique<ClientRuntime>(config, credential, Role::kClient);
+  if (mount.lineage_id != 0)
+    client->get_loop().run_function([&] { client->get_cluster().set_stored_lineage_id(mount.lineage_id); });
   DCFS_RETURN_IF_ERROR(client->connect_cluster());
-  if (mount.lineage_id == 0 || read_lineage(*client).descends_from(mount.lineage_id)) return client;
+  if (mount.lineage_id == 0 || accepts_clients_of(read_lineage(*client), mount.lineage_id)) return client;
   return Status(ErrorCode::kInvalidArgument, "the configuration names another file system than the mounted one");
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "cluster/address_check.h"
 #include "cluster/generation.h"
 #include "cluster/group_loader.h"
 #include "cluster/relay_client.h"
@@ -298,8 +299,16 @@ Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Add
     if (since_epoch == 0) request.set_initial_group_count(initial_group_count_);
     DCFS_CO_ASSIGN_OR_RETURN(auto response,
                              co_await watch_map(*server, request, wait + kMapReplyTimeout + congestion_delay));
-    if (locator_.is_other_rehearsal(response.rehearsal_lineage_id()))
-      co_return make_error(ErrorCode::kUnavailable, "the server at {} belongs to a rehearsal of a restore", *server);
+    const uint64_t rehearsal_id = response.rehearsal_lineage_id();
+    // GenerationService decides this for a server's control endpoint.
+    if (map_source_ != MapSource::kManager && map_.get_epoch() == 0 && locator_.is_other_rehearsal(rehearsal_id)) {
+      DCFS_CO_RETURN_IF_ERROR(co_await check_seeds_in_rehearsal(endpoint_, seeds_, *server, rehearsal_id));
+      locator_.set_stored_lineage_id(rehearsal_id);
+    }
+    if (locator_.is_other_rehearsal(rehearsal_id)) {
+      co_return make_error(ErrorCode::kUnavailable, "the server at {} belongs to {}", *server,
+                           rehearsal_id != 0 ? "a rehearsal of a restore" : "another cluster than this rehearsal");
+    }
     for (const proto::RaftGeneration& generation : response.generations()) {
       if (generation.lineage_id() == find_lineage_id(map_)) add_generation(generation);
     }

@@ -123,7 +123,7 @@ void LeaderLocator::record_round_trip(TimePoint send_time) {
 
 bool LeaderLocator::is_other_rehearsal(uint64_t rehearsal_lineage_id) const {
   const std::optional<uint64_t> own_id = stored_lineage_id_ ? stored_lineage_id_ : find_lineage_id(map_);
-  return rehearsal_lineage_id != 0 && own_id && own_id != rehearsal_lineage_id;
+  return rehearsal_lineage_id != 0 ? own_id != rehearsal_lineage_id : get_lineage(map_).is_rehearsal;
 }
 
 void LeaderLocator::start_search(RaftGroupId raft_group, bool ask_leader_first) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "manager/membership/rehearsal_rules.h"
 #include "manager/membership/upgrade_rules.h"
 #include "manager/state/loss_tolerance.h"
 #include "runtime/async/executor.h"
@@ -50,6 +51,7 @@ void Controller::observe_change(const proto::StateChange& change) {
 
 Result<bool> Controller::admit_heartbeat(const proto::Heartbeat::Request& heartbeat) {
   DCFS_RETURN_IF_ERROR(check_heartbeat_level(state_.get_map(), heartbeat));
+  DCFS_RETURN_IF_ERROR(check_rehearsal_admission(state_.get_map(), heartbeat));
   return membership_.observe_heartbeat(heartbeat);
 }
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "cluster/lineage.h"
 #include "cluster/witness_set.h"
 #include "common/timeouts.h"
 #include "manager/leader.h"
@@ -30,6 +31,12 @@ Leader::Answer<proto::RecordRecovery> Leader::handle(proto::RecordRecovery::Requ
       record.generation().raft_group_id() != record.id()) {
     co_return make_error(ErrorCode::kInvalidArgument, "raft_group {} is not a shard with a leader and a generation",
                          record.id());
+  }
+  // The generations of format version 1 have no lineage.
+  if (const uint64_t id = record.generation().lineage_id(); id != 0 && id != find_lineage_id(state_.get_map())) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the generation of raft_group {} has lineage_id {:016x}, of another `dcfs init` or copy",
+                         record.id(), id);
   }
   record.set_awaits_check(true);
   if (const proto::RaftGroupRecord* current = state_.get_map().get_raft_groups().find(record.id()))

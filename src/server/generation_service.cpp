@@ -6,6 +6,7 @@
 #include <bit>
 #include <ranges>
 
+#include "cluster/address_check.h"
 #include "cluster/generation.h"
 #include "common/hash.h"
 #include "common/log.h"
@@ -49,6 +50,10 @@ bool merge_witness_state(const proto::WitnessState& other, proto::WitnessState& 
   if (has_later_set) *state.mutable_witness_set() = other.witness_set();
   if (has_later_fence) *state.mutable_fence() = other.fence();
   return has_later_set || has_later_fence;
+}
+
+bool is_from_rehearsal(const auto& message) {
+  return std::ranges::any_of(message.generations(), &proto::RaftGeneration::is_rehearsal);
 }
 
 CommitMark make_fence_mark(const proto::WitnessState& state) {
@@ -189,11 +194,35 @@ void GenerationService::describe_generations(auto& message) const {
 }
 
 // A server that does not know its lineage cannot tell a peer from the remains of an earlier cluster, unless that peer
-// is in contact with a manager.
+// is in contact with a manager. A rehearsal has one too.
 Task<> GenerationService::learn_from_peer(auto message) {
   if (is_from_other_lineage(message)) message.clear_manager_addresses();
-  if (!known_servers_.has_lineage_id() && message.manager_addresses().empty()) co_return;
+  if (!known_servers_.has_lineage_id() && (message.manager_addresses().empty() || is_from_rehearsal(message)))
+    co_return;
   co_await learn_generations(message.generations(), message.manager_addresses());
+}
+
+Task<> GenerationService::join_rehearsal(Address source, uint64_t lineage_id) {
+  const Status status =
+      co_await check_seeds_in_rehearsal(cluster_.get_endpoint(), seeds_, std::move(source), lineage_id);
+  if (known_servers_.has_lineage_id()) co_return;
+  if (status.is_ok()) {
+    join_lineage(lineage_id);
+  } else if (!std::exchange(has_logged_rehearsal_, true)) {
+    DCFS_LOG_WARNING("ignoring a rehearsal: {}", status.get_message());
+  }
+}
+
+// A server without a lineage may be waiting for the restore of a copy, at an address that the original still calls.
+Task<> GenerationService::learn_from_caller(proto::ListGenerations::Request request) {
+  if (!known_servers_.has_lineage_id() && std::ranges::count(seeds_, request.caller_address()) == 0) {
+    if (request.manager_addresses().empty() || std::exchange(is_verifying_caller_, true)) co_return;
+    const bool is_registered =
+        co_await is_server_registered(cluster_.get_endpoint(), server_, request.caller_address());
+    is_verifying_caller_ = false;
+    if (!is_registered) co_return;
+  }
+  co_await learn_from_peer(std::move(request));
 }
 
 Task<bool> GenerationService::query_server(Address address) {
@@ -201,8 +230,13 @@ Task<bool> GenerationService::query_server(Address address) {
   request.set_caller_address(server_.address());
   describe_generations(request);
   const auto response =
-      co_await cluster_.get_endpoint().call<proto::ListGenerations>(std::move(address), request, {kQueryTimeout});
+      co_await cluster_.get_endpoint().call<proto::ListGenerations>(address, request, {kQueryTimeout});
   if (!response.is_ok()) co_return false;
+  if (!known_servers_.has_lineage_id() && is_from_rehearsal(*response)) {
+    if (response->is_map_current() && response->has_lineage_id())
+      co_await join_rehearsal(address, response->lineage_id());
+    if (!known_servers_.has_lineage_id()) co_return false;
+  }
   co_await learn_from_peer(*response);
   co_return response->is_map_current() && !is_from_other_lineage(*response);
 }
@@ -379,7 +413,7 @@ Task<Result<proto::ListGenerations::Response>> GenerationService::answer_peer(pr
   if (caller_addresses_.size() < kMaxCallerCount && !is_from_other_lineage(request))
     caller_addresses_.insert(request.caller_address());
   // The caller does not wait for the disk.
-  scope_.spawn(learn_from_peer(std::move(request)));
+  scope_.spawn(learn_from_caller(std::move(request)));
   proto::ListGenerations::Response response;
   describe_generations(response);
   response.set_is_map_current(cluster_.is_map_current());

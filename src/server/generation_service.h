@@ -70,6 +70,9 @@ class GenerationService {
   // Both take a request or a response of ListGenerations.
   void describe_generations(auto& message) const;
   Task<> learn_from_peer(auto message);
+  // Joins the rehearsal of the server at `source` if all seeds belong to it.
+  Task<> join_rehearsal(Address source, uint64_t lineage_id);
+  Task<> learn_from_caller(proto::ListGenerations::Request request);
   Task<> learn_generations(Generations generations, Addresses manager_addresses);
   void join_lineage(uint64_t lineage_id);
   // Returns false if it is already known, or belongs to another lineage.
@@ -95,6 +98,8 @@ class GenerationService {
   Semaphore store_mutex_{1};
   bool is_store_synchronized_ = true;
   bool has_logged_other_lineage_ = false;
+  bool has_logged_rehearsal_ = false;
+  bool is_verifying_caller_ = false;
   RpcService service_;
   TaskScope scope_;
 };

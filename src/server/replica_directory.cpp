@@ -4,6 +4,7 @@
 
 #include "cluster/seed_search.h"
 #include "common/timeouts.h"
+#include "proto/manager.pb.h"
 
 namespace dcfs {
 namespace {
@@ -11,6 +12,19 @@ namespace {
 constexpr Duration kExchangeInterval = timeouts::kMaxElectionTimeout;
 constexpr Duration kCallTimeout = timeouts::kMaxSilenceTimeout;
 constexpr Duration kRegistrationLifetime = timeouts::kIoErrorDeadline;
+
+// A server without a lineage may be waiting for the restore of a copy, and must not follow an original that merely
+// lists it, or one of its seeds. So it uses only the locations that its own `seeds` confirm.
+bool is_unconfirmed(const proto::ReplicaLocation& location, const std::vector<Address>& seeds) {
+  return location.has_lineage_id() && std::ranges::count(seeds, location.address()) == 0;
+}
+
+void remove_unconfirmed_locations(proto::ExchangeReplicaLocations::Response& response,
+                                  const std::vector<Address>& seeds) {
+  auto& locations = *response.mutable_locations();
+  const auto is_removed = [&](const proto::ReplicaLocation& location) { return is_unconfirmed(location, seeds); };
+  locations.erase(std::remove_if(locations.begin(), locations.end(), is_removed), locations.end());
+}
 
 }  // namespace
 
@@ -50,7 +64,10 @@ Task<> ReplicaDirectory::run_exchanges() {
   for (size_t round = 0;; co_await sleep_for(kExchangeInterval)) {
     const Exchange::Request request = make_request();
     if (request.locations().empty() && cluster_.is_map_current()) continue;
-    use_locations(register_replicas(request));
+    Exchange::Response own_response = register_replicas(request);
+    if (!generations_.find_own_lineage_id() && request.locations().empty())
+      remove_unconfirmed_locations(own_response, seeds_);
+    use_locations(own_response);
     // Servers with different lists of seeds meet at any seed that they share.
     if (!request.locations().empty()) scope_.spawn(exchange_with_seed(seeds_[round++ % seeds_.size()], request));
     if (const auto index = co_await find_live_seed(cluster_.get_endpoint(), seeds_, 0); index.is_ok()) {
@@ -73,9 +90,15 @@ ReplicaDirectory::Exchange::Request ReplicaDirectory::make_request() const {
 }
 
 Task<> ReplicaDirectory::exchange_with_seed(Address seed, Exchange::Request request) {
-  const auto response =
-      co_await cluster_.get_endpoint().call<Exchange>(std::move(seed), std::move(request), {kCallTimeout});
-  if (response.is_ok()) use_locations(*response);
+  auto response = co_await cluster_.get_endpoint().call<Exchange>(seed, request, {kCallTimeout});
+  if (!response.is_ok()) co_return;
+  const auto needs_confirmation = [&](const auto& location) { return is_unconfirmed(location, seeds_); };
+  if (!generations_.find_own_lineage_id() && request.locations().empty() &&
+      std::ranges::any_of(response->locations(), needs_confirmation)) {
+    const auto description = co_await cluster_.get_endpoint().call<proto::DescribeServer>(seed, {}, {kCallTimeout});
+    if (!description.is_ok() || !description->is_initialized()) remove_unconfirmed_locations(*response, seeds_);
+  }
+  use_locations(*response);
 }
 
 void ReplicaDirectory::use_locations(const Exchange::Response& response) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <span>
 
+#include "admin/recovery/copy_check.h"
 #include "cluster/generation.h"
 #include "common/timeouts.h"
 
@@ -58,7 +59,8 @@ Task<Result<DriveSurveys>> survey_drives(RpcEndpoint& endpoint, std::vector<prot
   co_return surveys;
 }
 
-ClusterSurvey::ClusterSurvey(RpcEndpoint& endpoint, const std::vector<Address>& addresses) : endpoint_(endpoint) {
+ClusterSurvey::ClusterSurvey(RpcEndpoint& endpoint, const std::vector<Address>& addresses)
+    : endpoint_(endpoint), configured_addresses_(addresses.begin(), addresses.end()) {
   for (const Address& address : addresses) add_address(address);
 }
 
@@ -102,10 +104,12 @@ const ClusterSurvey::Server* ClusterSurvey::find_server(ServerId id) const {
 
 // A server can answer under several addresses.
 void ClusterSurvey::add_server(Server server) {
+  if (!rehearsal_lineage_id_ && has_lineage(server)) rehearsal_lineage_id_ = 0;
   if (const Server* known = find_server(server.server().id())) {
     if (known->server().address() == server.server().address()) return;
     id_conflict_ = make_error(ErrorCode::kUnavailable, "the servers at {} and {} both have id {}: stop one of them",
                               known->server().address(), server.server().address(), server.server().id());
+    duplicate_servers_.push_back(std::move(server));
     return;
   }
   add_addresses(server);
@@ -128,8 +132,20 @@ bool ClusterSurvey::supersede_replicas(RaftGroupId raft_group, uint64_t min_term
   return has_superseded_map || list_replicas(raft_group).size() < previous_count;
 }
 
+Status ClusterSurvey::choose_rehearsal(const std::vector<Result<Server>>& servers) {
+  std::vector<const Server*> configured_servers;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    if (servers[index].is_ok() && configured_addresses_.contains(addresses_[index]))
+      configured_servers.push_back(&*servers[index]);
+  }
+  DCFS_ASSIGN_OR_RETURN(const uint64_t lineage_id, find_common_rehearsal(configured_servers));
+  if (!rehearsal_lineage_id_ && lineage_id != 0) rehearsal_lineage_id_ = lineage_id;
+  return {};
+}
+
 Task<Status> ClusterSurvey::refresh() {
   servers_.clear();
+  duplicate_servers_.clear();
   silent_addresses_.clear();
   starting_address_.reset();
   version_mismatch_ = {};
@@ -140,8 +156,12 @@ Task<Status> ClusterSurvey::refresh() {
     for (const Address& address : std::span(addresses_).subspan(index)) {
       calls.push_back(endpoint_.call<proto::SurveyServer>(address, {}, {timeouts::kPeerCallTimeout}));
     }
-    for (Result<Server>& server : co_await when_all(std::move(calls))) {
+    std::vector<Result<Server>> servers = co_await when_all(std::move(calls));
+    if (index == 0) DCFS_CO_RETURN_IF_ERROR(choose_rehearsal(servers));
+    for (Result<Server>& server : servers) {
       const Address address = addresses_[index++];
+      if (server.is_ok() && is_outside_rehearsal(*server, get_rehearsal_lineage_id()))
+        server = make_error(ErrorCode::kUnreachable, "the server at {} belongs to another lineage", address);
       if (server.is_ok()) {
         add_server(*std::move(server));
         continue;
@@ -248,7 +268,8 @@ Task<Status> ClusterSurvey::check_hidden_replicas(std::set<RaftGroupId> raft_gro
             response->refusing_addresses(0));
       }
       for (const Server& server : response->servers()) {
-        if (find_server(server.server().id()) != nullptr) continue;
+        if (find_server(server.server().id()) != nullptr || is_outside_rehearsal(server, get_rehearsal_lineage_id()))
+          continue;
         add_addresses(server);
         DCFS_CO_RETURN_IF_ERROR(check_stopped_replicas(server, raft_groups));
         for (const auto& replica : server.replicas()) {

@@ -13,7 +13,8 @@ namespace dcfs::recovery {
 using DriveSurveys = std::map<ServerId, proto::SurveyDrives::Response>;
 
 // What the reachable servers say about themselves. It needs no leader and no map, and finds further servers through
-// those that it has.
+// those that it has. The servers of a rehearsal count as silent, unless the constructor's addresses lead to that
+// rehearsal, in which case those of all other lineages do.
 class ClusterSurvey {
  public:
   using Server = proto::SurveyServer::Response;
@@ -26,9 +27,12 @@ class ClusterSurvey {
 
   // Returns true if one of the map's servers is new to the survey.
   bool add_addresses(const ClusterMap& map);
+  // For a restore that creates a rehearsal, whose first replicas need not be at the constructor's addresses.
+  void set_rehearsal_lineage_id(uint64_t lineage_id) { rehearsal_lineage_id_ = lineage_id; }
   // From now on asks only the servers that have answered last, and those that were never named before.
   void drop_other_addresses();
-  // Asks every server again, which invalidates all pointers. Returns an error if none answers.
+  // Asks every server again, which invalidates all pointers. Returns an error if none answers, or if only some of
+  // the constructor's addresses belong to a rehearsal.
   Task<Status> refresh();
   // Refreshes until each Raft group below `min_group_count`, or known to a server, either has a leader or has had none
   // for longer than an election and a lease last. Returns the latter. An election that waits for a voter is awaited.
@@ -49,6 +53,9 @@ class ClusterSurvey {
   const std::vector<Address>& get_silent_addresses() const { return silent_addresses_; }
   // Is an error if two processes have answered with one server id. get_servers() has the first.
   const Status& get_id_conflict() const { return id_conflict_; }
+  const std::vector<Server>& get_duplicate_servers() const { return duplicate_servers_; }
+  // Returns 0 unless the surveyed servers belong to a rehearsal.
+  uint64_t get_rehearsal_lineage_id() const { return rehearsal_lineage_id_.value_or(0); }
   // The newest map that a server has. Its epoch is 0 if none has one.
   const ClusterMap& get_map() const { return *map_; }
   // The Raft groups are those from 0 to this count - 1.
@@ -71,12 +78,17 @@ class ClusterSurvey {
   bool add_address(const Address& address);
   void add_addresses(const Server& server);
   void add_server(Server server);
+  // `servers` has the answers of the first of `addresses_`.
+  Status choose_rehearsal(const std::vector<Result<Server>>& servers);
   Task<Status> update_map();
 
   RpcEndpoint& endpoint_;
   std::vector<Address> addresses_;
   std::set<Address> known_addresses_;
+  const std::set<Address> configured_addresses_;
+  std::optional<uint64_t> rehearsal_lineage_id_;  // 0 for none. Unset until a server shows a lineage.
   std::vector<Server> servers_;
+  std::vector<Server> duplicate_servers_;  // Their ids are in `servers_`, with other addresses.
   std::vector<Address> silent_addresses_;
   std::optional<Address> starting_address_;  // Of a server that is still opening its replicas.
   Status version_mismatch_;                  // With a server that runs another release.

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "admin/bootstrap.h"
+#include "admin/recovery/copy_check.h"
 #include "admin/recovery/deletion_fence.h"
 #include "admin/recovery/group_import.h"
 #include "admin/recovery/lineage_check.h"
@@ -77,6 +78,8 @@ class Recovery {
     initial_servers_ = survey_.list_server_ids();
     if (!options_.is_dry_run) DCFS_CO_RETURN_IF_ERROR(co_await lock_.acquire(survey_));
     DCFS_CO_RETURN_IF_ERROR(co_await plan_recovery());
+    if (lineage_.is_rehearsal) survey_.set_rehearsal_lineage_id(lineage_.id);
+    if (const uint64_t id = survey_.get_rehearsal_lineage_id(); id != 0) cluster_.set_stored_lineage_id(id);
     if (!lost_groups_.empty() && !survey_.get_silent_addresses().empty()) {
       options_.report(fmt::format("No answer from {}.", fmt::join(survey_.get_silent_addresses(), ", ")));
     }
@@ -186,8 +189,13 @@ class Recovery {
   Task<Status> plan_recovery() {
     if (backup_ != nullptr) group_count_ = backup_->get_header().groups_size();
     DCFS_CO_ASSIGN_OR_RETURN(const BackupLineage backup_lineage, read_lineage(backup_));
+    std::set<Address> initial_addresses;
+    for (const auto& server : survey_.get_servers()) initial_addresses.insert(server.server().address());
     for (bool has_changes = true; has_changes;) {
-      DCFS_CO_ASSIGN_OR_RETURN(const auto lost_ids, co_await survey_.find_lost_groups(group_count_));
+      const auto found_ids = co_await survey_.find_lost_groups(group_count_);
+      if (options_.target == RecoveryTarget::kMove)
+        DCFS_CO_RETURN_IF_ERROR(check_original_is_silent(survey_, initial_addresses));
+      DCFS_CO_ASSIGN_OR_RETURN(const auto lost_ids, found_ids);
       group_count_ = std::max(group_count_, survey_.get_group_count());
       lost_groups_.clear();
       postponed_shards_.clear();
@@ -198,7 +206,8 @@ class Recovery {
         DCFS_CO_ASSIGN_OR_RETURN(const bool has_outdated_group, supersede_groups_behind_backup());
         if (has_outdated_group) continue;
       }
-      if (lost_ids.empty()) co_return Status();
+      // The command still publishes the servers' generations, but does not use the backup.
+      if (lost_ids.empty()) co_return co_await check_lineages({}, /*has_lost_manager=*/false);
       DCFS_CO_RETURN_IF_ERROR(lineage_status);
       for (const auto& server : survey_.get_servers())
         DCFS_CO_RETURN_IF_ERROR(check_stopped_replicas(server, lost_ids));
@@ -209,7 +218,7 @@ class Recovery {
       DCFS_CO_RETURN_IF_ERROR(co_await (is_manager_lost() ? load_manager_state() : check_manager_agrees()));
       DCFS_CO_ASSIGN_OR_RETURN(drives_, co_await survey_.survey_drives());
       const uint32_t implied_count = std::max(count_raft_groups(drives_, get_map()), 1 + count_possible_shards());
-      has_changes = (!is_rehearsal() && survey_.add_addresses(get_map())) || implied_count > group_count_;
+      has_changes = (may_call_map_servers() && survey_.add_addresses(get_map())) || implied_count > group_count_;
       has_changes |= supersede_groups_behind_map();
       group_count_ = std::max(group_count_, implied_count);
     }
@@ -327,6 +336,12 @@ class Recovery {
   bool creates_copy() const { return options_.target != RecoveryTarget::kSameCluster; }
   bool is_rehearsal() const { return options_.target == RecoveryTarget::kRehearsal; }
   bool is_map_of_ancestor() const { return find_lineage_id(get_map()) != lineage_.id; }
+
+  // A rehearsal calls no server of an ancestor's map.
+  bool may_call_map_servers() const {
+    const uint64_t rehearsal_id = survey_.get_rehearsal_lineage_id();
+    return !is_rehearsal() && (rehearsal_id == 0 || find_lineage_id(get_map()) == rehearsal_id);
+  }
 
   bool is_map_from_backup() const {
     return is_manager_lost() && survey_.get_map().get_epoch() == 0 &&

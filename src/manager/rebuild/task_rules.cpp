@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "cluster/generation.h"
+
 namespace dcfs::manager {
 namespace {
 
@@ -163,6 +165,14 @@ bool replaces_unreachable_member(const ManagerState& state, const proto::GroupRe
   return std::ranges::any_of(record.task_destinations(), [&](const proto::SlotAssignment& destination) {
     return !state.get_drive(record.drive_ids(destination.slot())).is_up();
   });
+}
+
+// A drive that has been absent since a recovery is surveyed if it returns, which lists its pieces again. Garbage
+// collection is on only after an fsck that needed none of them.
+bool may_take_pieces(const ManagerState& state, const ManagerState::Drive& drive) {
+  if (!drive.state.failure().empty()) return false;
+  return drive.record->state() != proto::OUT || !drive.record->awaits_survey() ||
+         is_garbage_collection_off(state.get_map());
 }
 
 // True if a task on every member may find stripes that the members lack, or lets a former member delete its pieces.
@@ -413,7 +423,7 @@ void release_unlisted_slots(const ManagerState& state, const ManagerState::Group
   if (group.state.unlisted_slots() == 0 || group.has_task()) return;
   for (int slot = 0; slot < group.record->drive_ids_size(); ++slot) {
     const bool is_unlisted = (group.state.unlisted_slots() & get_slot_bit(slot)) != 0;
-    if (is_unlisted && state.get_drive(get_original_member(group, slot)).state.failure().empty()) return;
+    if (is_unlisted && may_take_pieces(state, state.get_drive(get_original_member(group, slot)))) return;
   }
   proto::GroupState group_state = group.state;
   group_state.clear_unlisted_slots();

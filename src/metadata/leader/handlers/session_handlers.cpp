@@ -1,6 +1,7 @@
 #include <bit>
 
 #include "cluster/generation.h"
+#include "cluster/lineage_succession.h"
 #include "common/timeouts.h"
 #include "metadata/leader/client_levels.h"
 #include "metadata/leader/handlers/client_handlers.h"
@@ -230,7 +231,7 @@ Response<proto::OpenSession> handle_request(Leadership& leadership, const proto:
   DCFS_CO_RETURN_IF_ERROR(check_not_evicted(leadership, request.client_id()));
   DCFS_CO_RETURN_IF_ERROR(check_client_level(leadership, decode_feature_level(request.max_feature_level())));
   if (const Lineage lineage = get_lineage(leadership.cluster.get_map());
-      lineage.id != 0 && request.has_lineage_id() && !lineage.descends_from(request.lineage_id())) {
+      lineage.id != 0 && request.has_lineage_id() && !accepts_clients_of(lineage, request.lineage_id())) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "the client has connected to the cluster of another `dcfs init`: mount or connect again");
   }
