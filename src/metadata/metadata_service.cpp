@@ -232,7 +232,8 @@ class MetadataService::Dispatcher {
   metadata::Response<Method> dispatch(Method::Request request, Role caller_role, CredentialId credential_id) {
     // Only the map tells whether client.pem is revoked, and the minimum client level. The urgent methods access no
     // file, and keep the sessions from expiring meanwhile.
-    const bool is_client_call = caller_role == Role::kClient || (kServesTeams && caller_role != Role::kServer);
+    const bool uses_session = std::same_as<Method, proto::OpenSession> || request.header().session_id() != 0;
+    const bool is_client_call = caller_role == Role::kClient || (kServesTeams && uses_session);
     if (!kIsUrgent<Method> && is_client_call && cluster_.get_map().get_epoch() == 0) {
       co_return Status(ErrorCode::kUnavailable, "the server has no cluster map yet");
     }

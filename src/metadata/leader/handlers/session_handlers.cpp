@@ -198,7 +198,8 @@ void finish_renewal(Leadership& leadership, Session& session, const proto::Renew
   }
   list_recalls(leadership, session_id, session, request.last_recall(), *response.mutable_recalls());
   response.set_session_count(leadership.sessions.get_sessions().size());
-  response.set_is_log_stalled(is_log_stalled(leadership));
+  // Without the cluster map the session's requests are refused, so this renewal must not postpone their timeouts.
+  response.set_is_log_stalled(is_log_stalled(leadership) || leadership.cluster.get_map().get_epoch() == 0);
   const TimePoint cutoff_time = get_time() - timeouts::kNoProgressTimeout;
   // The flag makes waiting calls time out. A recall during a write outage can last as long as another shard's outage.
   const TimePoint outage_time =

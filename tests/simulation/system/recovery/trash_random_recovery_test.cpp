@@ -111,9 +111,12 @@ class TrashRandomRecoveryTest : public testing::TestWithParam<uint64_t>, public 
     nodes.erase(tree);
   }
 
-  // It uses no session, and needs only the root's shard.
+  // It uses no session, and needs only the root's shard. Without the cluster map, that serves only an administrator.
   void start_purge(InodeId entry) {
-    EXPECT_TRUE(call_trash(&TrashClient::start_purge, nodes.at(entry).volume_id, nodes.at(entry).name).is_ok());
+    auto& administrator = cluster.get_administrator();
+    TrashClient trash(*administrator.cluster, *writer.get_client().file_system, root);
+    const Node& node = nodes.at(entry);
+    EXPECT_TRUE(cluster.run(administrator, [&] { return trash.start_purge(node.volume_id, node.name); }).is_ok());
     forget_tree(entry);
   }
 
