@@ -17,7 +17,7 @@ class SessionClosureTest : public testing::Test {
   };
 
   SessionClosureTest() {
-    for (int index = 0; index < 16; ++index) {
+    for (int index = 0; index < 48; ++index) {
       Mover& mover = movers_.emplace_back(TestClient(cluster_), other_.make_directory(fmt::format("source-{}", index)),
                                           other_.make_directory(fmt::format("target-{}", index)));
       EXPECT_TRUE(other_.close(other_.create("file", kWritable, mover.source).handle).is_ok());
@@ -69,7 +69,7 @@ TEST_F(SessionClosureTest, AMutationHasOneOutcomeWheneverItsClientPausesUntilThe
     ASSERT_FALSE(is_moved(other_, mover));
     simulator_.set_host_isolated(mover.client.get_client().host, delay == 0s);
     start_move(mover, 0s);
-    simulator_.run_for(delay += 3 * kNetworkDelay);
+    simulator_.run_for(delay += kNetworkDelay);
     mover.client.get_client().process->pause();
   }
   simulator_.run_for(6min);

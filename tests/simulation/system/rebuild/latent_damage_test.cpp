@@ -1,5 +1,6 @@
 // Damage on a drive is found, reported and repaired while the redundancy to do so exists.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/file_system_check.h"
 #include "drive/superblock.h"
@@ -189,6 +190,27 @@ TEST_F(LatentDamageTest, ABadRangeThatIsNotRemappedLeavesNoNewPieceCorrupt) {
   write_files(4, 8 * kMiB);
   ASSERT_TRUE(cluster.wait_until_healthy());
   EXPECT_EQ(run_fsck().corrupt_piece_count, 0);
+}
+
+// Expected to fail: only the server's memory has the bad blocks.
+TEST_F(LatentDamageTest, ABadRangeLeavesNoNewPieceCorruptAfterARestart) {
+  write_files(12, 8 * kMiB);
+  const drive::Extent area = drive::create_superblock({"", 0, 1}, kDriveSize / kBlockSize)->geometry.get_data_area();
+  const uint64_t offset = area.first_block * kBlockSize + 2 * kMiB;
+  get_drive(11).set_unreadable_range(offset, offset + kBlockSize);
+  ASSERT_EQ(run_fsck().corrupt_piece_count, 1);
+  run_for(10s);
+  TestClient client(cluster);
+  for (int index = 0; index < 12; ++index) ASSERT_TRUE(client.remove(std::to_string(index)).is_ok());
+  run_for(10s);
+  cluster.crash_server(11);
+  cluster.start_server(11);
+  run_for(5s);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  write_files(12, 8 * kMiB);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  const uint64_t corrupt_piece_count = run_fsck().corrupt_piece_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(corrupt_piece_count, 0), "corrupt_piece_count");
 }
 
 TEST_F(LatentDamageTest, JournalsThatAreDamagedWhileAllServersAreOffLoseNothing) {

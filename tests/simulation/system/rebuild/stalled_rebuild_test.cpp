@@ -1,5 +1,6 @@
 // A rebuild ends although a further fault lasts.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/system/support/operations_fixture.h"
 #include "simulation/system/support/recovery_fixture.h"
@@ -133,6 +134,23 @@ TEST_P(RestartingSourceTest, ARebuildEndsAlthoughAServerRestartsFasterThanAPiece
     cluster.start_server(12);
   }
   EXPECT_EQ(fixture.count_rebuildable_groups({13}), 0);
+}
+
+// Expected to fail: each restart of one destination replaces the whole task.
+TEST(StalledRebuildTest, ARebuildEndsAlthoughADestinationOfEveryTaskKeepsRestarting) {
+  StalledRebuildFixture fixture({.server_count = 7, .settings = {{"metadata.shards", "1"}}});
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.write_files(12, 3 * kMiB);
+  for (ServerId id = 1; id < 7; ++id) cluster.get_server(id).drives[0]->set_speed({.bandwidth = 256 * kKiB});
+  for (const ServerId id : {5, 6}) cluster.wipe_server(id);
+  fixture.run_for(8s);
+  const TimePoint deadline = cluster.get_simulator().get_time() + 130s;
+  while (!fixture.wait_for_rebuild({5, 6}, 3s) && cluster.get_simulator().get_time() < deadline) {
+    cluster.crash_server(0);
+    cluster.start_server(0);
+  }
+  const size_t group_count = fixture.count_rebuildable_groups({5, 6});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(group_count, 0), "group_count");
 }
 
 TEST(StalledRebuildTest, ASourceThatReturnsWithAnOldDiskDuringARebuildLeavesNoPieceMissing) {
