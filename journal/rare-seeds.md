@@ -170,3 +170,10 @@ None of these is fixed or has a test of its own. The first two seeds below are f
 | 910162, 911130, 72 | `ENOSPC` outside the period in which the cluster is filled. In 911130 also a write of 11.4 s. | In 910162 and 72, a client crashed while the cluster was being filled, so deleted files may have been kept for it. Not traced. |
 
 Seed 15 with six servers and "full cluster" exceeded a latency limit on `131d630`. It passes on `0af063c`, which proves no fix, because the timing differs.
+
+## Seed 152 before release 0.5.0
+
+At commit fea3bb7d, seed 152 of the default run failed with one violation. Client 2 was isolated from 1007.8 to 1034.8, and the shard rightly revoked its write lease at 1011.8.
+It noticed the loss at 1034.8, and an `fsync` through handle 30 reported it at 1041.0. That looks like [the report of an unseen loss](bugs/checker-refuses-earlier-loss.md), which the checker
+allows only after an `fsync` that has timed out. The operations on that file were not examined, so it is not proven. The checker is unchanged, and E58 stays open.
+Later commits changed the seed's timing, so its pass there proves nothing.
