@@ -26,6 +26,7 @@ enum class RestartRecord : uint8_t {
   kUnfinishedWrite,    // A serial number.
   kLookupSequence,     // The thread.
   kLaterOpener,        // The inode and the handle.
+  kPageDiscard,        // The inode.
 };
 
 struct RestartKey {

@@ -23,7 +23,10 @@ namespace dcfs::fuse {
 class CachedSizes {
  public:
   CachedSizes(FileSystem& file_system, Channel& channel, KernelNotifier& notifier)
-      : file_system_(file_system), channel_(channel), notifier_(notifier), page_discards_(notifier) {}
+      : file_system_(file_system),
+        channel_(channel),
+        notifier_(notifier),
+        page_discards_(notifier, file_system.get_restart_log()) {}
 
   // Returns the size that the kernel should have, if the file is open.
   std::optional<uint64_t> get_size(InodeId inode) const { return file_system_.get_known_size(inode); }

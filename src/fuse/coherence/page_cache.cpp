@@ -45,11 +45,16 @@ Task<> PageCache::publish_deadlines_periodically() {
 Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length,
                                           pid_t thread, Caller caller) {
   const std::shared_ptr<void> request = sizes_.record_page_request(inode, thread, {offset, offset + length});
-  DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,
-                           co_await file_system_.read_pages(handle, offset, length, std::move(caller)));
-  if (is_shut_down_) co_return Status(ErrorCode::kShutDown, "the mount is stopping");
-  sizes_.record_page_reply(inode, thread, {offset, offset + length}, offset + get_total_size(data));
-  co_return data;
+  PageDiscards& discards = sizes_.get_page_discards();
+  while (true) {
+    DCFS_CO_ASSIGN_OR_RETURN(BufferChain data, co_await file_system_.read_pages(handle, offset, length, caller));
+    if (is_shut_down_) co_return Status(ErrorCode::kShutDown, "the mount is stopping");
+    if (!discards.may_erase_later_write(inode, offset, data, file_system_.may_get_stores(inode))) {
+      sizes_.record_page_reply(inode, thread, {offset, offset + length}, offset + get_total_size(data));
+      co_return data;
+    }
+    DCFS_CO_RETURN_IF_ERROR(co_await discards.check_page_read(inode, {offset, offset + length}));
+  }
 }
 
 Task<Status> PageCache::write_back(InodeId inode, FileHandle handle, uint64_t offset, Buffer data) {

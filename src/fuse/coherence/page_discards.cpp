@@ -1,14 +1,31 @@
 #include "fuse/coherence/page_discards.h"
 
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "client/upgrade/restart_log.h"
 #include "common/inode_number.h"
 #include "fuse/coherence/call_end_detector.h"
 
 namespace dcfs::fuse {
 namespace {
 
+using client::RestartRecord::kPageDiscard;
+
 constexpr Duration kThreadCheckInterval = 1ms;
 
 }  // namespace
+
+void PageDiscards::recover_calls() {
+  for (const client::RestartLog::Entry& entry : log_.list_entries(kPageDiscard)) {
+    const InodeId inode = entry.ids[0];
+    Call& call = calls_[inode];
+    entry.decode(call.thread, call.hole.begin, call.hole.end);
+    call.id = ++last_call_id_;
+    record_reply(inode);
+  }
+}
 
 std::shared_ptr<void> PageDiscards::begin_copy(InodeId inode, pid_t thread) {
   calls_[inode] = {.thread = thread, .hole = {}, .pin = nullptr, .id = ++last_call_id_};
@@ -25,13 +42,17 @@ void PageDiscards::record_punch_reply(InodeId inode, pid_t thread, Range hole, s
 void PageDiscards::record_reply(InodeId inode) {
   Call& call = calls_.at(inode);
   call.has_reply = true;
+  log_.put({kPageDiscard, {inode}}, call.thread, call.hole.begin, call.hole.end);
   tasks_.spawn(detect_end(inode, call.id, call.thread));
 }
 
 // All threads outside the PID namespace have the id 0.
 void PageDiscards::record_request(pid_t thread) {
-  const auto is_ended = [thread](const auto& entry) { return entry.second.has_reply && entry.second.thread == thread; };
-  if (thread != 0 && std::erase_if(calls_, is_ended) > 0) call_ended_.notify_all();
+  if (thread == 0) return;
+  for (auto next = calls_.begin(); next != calls_.end();) {
+    const auto& [inode, call] = *next++;
+    if (call.has_reply && call.thread == thread) end_call(inode, call.id);
+  }
 }
 
 void PageDiscards::record_locking_request(InodeId inode) {
@@ -45,9 +66,27 @@ Task<> PageDiscards::wait_for_copy(InodeId inode) {
   for (const uint64_t id = call->second.id; is_running(inode, id);) co_await call_ended_.wait();
 }
 
+bool PageDiscards::may_erase_later_write(InodeId inode, uint64_t offset, const BufferChain& data,
+                                         bool is_writable) const {
+  const Range range{offset, offset + get_total_size(data)};
+  const auto call = calls_.find(inode);
+  if (call == calls_.end() || !call->second.is_unpinned_punch_in(range)) return false;
+  const Range hole = call->second.hole;
+  const auto has_data_in = [&](Range part) {
+    part = part.intersect(hole).intersect(range);
+    if (part.is_empty()) return false;
+    return std::ranges::any_of(slice_chain(data, part.begin - offset, part.get_length()), [](const Buffer& buffer) {
+      return buffer.get_string_view().find_first_not_of('\0') != std::string_view::npos;
+    });
+  };
+  if (is_writable) return has_data_in(hole);
+  // The thread only drops whole pages, which is harmless for a clean one.
+  return has_data_in({hole.begin, align_up(hole.begin, getpagesize())}) ||
+         has_data_in({align_down(hole.end, getpagesize()), hole.end});
+}
+
 Task<Status> PageDiscards::check_page_read(InodeId inode, Range range) {
-  for (auto call = calls_.find(inode);
-       call != calls_.end() && call->second.hole.overlaps(range) && !call->second.pin->is_valid();
+  for (auto call = calls_.find(inode); call != calls_.end() && call->second.is_unpinned_punch_in(range);
        call = calls_.find(inode)) {
     if (call->second.thread == 0 || is_waiting_for_page(call->second.thread)) {
       co_return make_error(ErrorCode::kInterrupted,
@@ -67,6 +106,7 @@ bool PageDiscards::is_running(InodeId inode, uint64_t id) const {
 void PageDiscards::end_call(InodeId inode, uint64_t id) {
   if (!is_running(inode, id)) return;
   calls_.erase(inode);
+  log_.erase({kPageDiscard, {inode}});
   call_ended_.notify_all();
 }
 

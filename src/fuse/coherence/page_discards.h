@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/file/lease_pin.h"
+#include "common/buffer.h"
 #include "fuse/coherence/kernel_notifier.h"
 
 namespace dcfs::fuse {
@@ -14,8 +15,10 @@ namespace dcfs::fuse {
 // file until a punch has ended, and no handle that can dirty pages is opened until a copy has.
 class PageDiscards {
  public:
-  explicit PageDiscards(KernelNotifier& notifier) : notifier_(notifier) {}
+  PageDiscards(KernelNotifier& notifier, client::RestartLog& log) : notifier_(notifier), log_(log) {}
 
+  // Loads the calls that had their reply when an earlier process crashed.
+  void recover_calls();
   // Keep the result during a copy to `inode`.
   std::shared_ptr<void> begin_copy(InodeId inode, pid_t thread);
   // Call one of these just before a reply that reports success. The first is for a copy.
@@ -25,17 +28,22 @@ class PageDiscards {
   void record_request(pid_t thread);
   void record_locking_request(InodeId inode);
 
+  // Also waits for a recovered punch.
   Task<> wait_for_copy(InodeId inode);
-  // For a read of the pages in `range`. If a punch has lost its pin, they may have later bytes. This then waits for its
-  // thread, and fails if that waits for a page.
+  // True if a punch that has lost its pin could erase a later write in the pages of `data`, or the stores to them.
+  bool may_erase_later_write(InodeId inode, uint64_t offset, const BufferChain& data, bool is_writable) const;
+  // For such a read of `range`, which then needs another attempt. Waits for the thread of the punch, and fails if that
+  // waits for a page.
   Task<Status> check_page_read(InodeId inode, Range range);
   size_t get_call_count() const { return calls_.size(); }
 
  private:
   struct Call {
+    bool is_unpinned_punch_in(Range range) const { return hole.overlaps(range) && !(pin && pin->is_valid()); }
+
     pid_t thread = 0;
     Range hole;
-    std::shared_ptr<client::LeasePin> pin;  // Null for a copy.
+    std::shared_ptr<client::LeasePin> pin;  // Null for a copy, and for a recovered punch.
     bool has_reply = false;
     uint64_t id = 0;
   };
@@ -45,6 +53,7 @@ class PageDiscards {
   Task<> detect_end(InodeId inode, uint64_t id, pid_t thread);
 
   KernelNotifier& notifier_;
+  client::RestartLog& log_;
   std::map<InodeId, Call> calls_;  // The kernel locks the inode for each.
   uint64_t last_call_id_ = 0;
   Condition call_ended_;

@@ -266,6 +266,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     server.state_.value().split_io_tracker.unfinished_writes_.recover_writes();
     recover_nested_mounts(server.state_.value(), server.file_system_.get_restart_log());
     CachedSizes& sizes = server.state_.value().sizes;
+    sizes.page_discards_.recover_calls();
     for (auto& [handle, file] : server.files_.value().open_files_) {
       if (file.flags.is_writable) {
         // The first registration would otherwise assume that no write call is in progress.

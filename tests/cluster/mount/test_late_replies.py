@@ -6,11 +6,13 @@ import mmap
 import multiprocessing
 import os
 import random
+import signal
 import time
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 
 import pytest
 from harness import MIB, Cluster, wait_until
+from known_issue import expect_known_failure, mark_known_issue
 from system_calls import (
     BLOCK_SIZE,
     FALLOC_FL_KEEP_SIZE,
@@ -24,7 +26,7 @@ from system_calls import (
 from test_cached_sizes import get_cached_size, read_with_sendfile
 from test_mapping_races import repeat_in_child
 from test_mappings import map_file, repeat_for
-from test_mount_restart import crash_and_restart
+from test_mount_restart import crash_and_restart, list_process_ids
 
 pytestmark = requires_root
 
@@ -267,3 +269,87 @@ def test_a_stat_that_returns_late_after_a_shrink_discards_no_store_and_zeroes_no
 
     with repeat_in_child(lambda: None):
         run_in_children(shrink_write_and_store, [[str(index)] for index in range(8)])
+
+
+@mark_known_issue("a raise that has timed out overtakes a thread that may still zero the page", is_race=True)
+def test_a_mapped_byte_below_each_size_stays_accessible_while_two_mounts_resize(mounts):
+    min_size = 6000
+
+    def resize_file(descriptor):
+        for _ in repeat_for(10):
+            end = random.randrange(min_size, 4 * min_size)
+            if random.random() < 0.5:
+                os.pwrite(descriptor, b"y" * 100, end)
+            else:
+                os.ftruncate(descriptor, end)
+            os.ftruncate(descriptor, min_size)
+
+    def change_mode(descriptor):
+        for _ in repeat_for(10):
+            os.fchmod(descriptor, 0o644)
+            time.sleep(0.0005)
+
+    def load_byte(descriptor):
+        mapping = mmap.mmap(descriptor, min_size)
+        mapping.madvise(mmap.MADV_RANDOM)  # The kernel then does not repeat a failed read.
+        copy = os.memfd_create("copy")
+        with expect_known_failure(errno.EFAULT):
+            for _ in repeat_for(10):
+                os.pwrite(copy, memoryview(mapping)[5000:5001], 0)
+                time.sleep(0.0002)
+
+    def call_with_descriptor(function, path):
+        with open_descriptor(path, os.O_RDWR) as descriptor:
+            function(descriptor)
+
+    calls = []
+    for name in "abc":
+        path = mounts[0] / name
+        path.write_bytes(b"x" * min_size)
+        calls += [(resize_file, mount / name) for mount in mounts] + [(change_mode, path)] + [(load_byte, path)] * 3
+    run_in_children(call_with_descriptor, calls)
+
+
+def test_a_punch_that_returns_after_a_restart_erases_no_later_write(cluster, monkeypatch):
+    monkeypatch.setattr(Cluster, "restarts_mounts", True)
+    first, second = cluster.mount(), cluster.mount()
+    context = multiprocessing.get_context("fork")
+
+    wait_until(lambda: list_process_ids(first))
+
+    def occupy_processor(processors):
+        os.sched_setaffinity(0, processors)
+        with contextlib.suppress(PermissionError):  # The punch then seldom returns late enough.
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        for _ in repeat_for(0.8):
+            pass
+
+    for name in "abcd":
+        processors = {random.choice(list(os.sched_getaffinity(0)))}
+        (second / name).write_bytes(b"o" * 2 * BLOCK_SIZE)
+        with (
+            ProcessPoolExecutor(1, context, os.sched_setaffinity, (0, processors)) as executor,
+            open_descriptor(second / name, os.O_RDWR) as other,
+        ):
+            descriptor = executor.submit(os.open, first / name, os.O_WRONLY).result()
+            busy_process = context.Process(target=occupy_processor, args=(processors,))
+            os.pwrite(other, b"o", 0)  # The punch then waits for the recall of this lease.
+            with cluster.pause_mount(second):
+                punch = executor.submit(allocate_range, descriptor, PUNCH_MODE, 100, 1000)
+                time.sleep(0.05)
+                busy_process.start()
+                time.sleep(0.05)
+            time.sleep(0.15)
+            # The killed process cannot exit before the punch has released the inode's lock.
+            process_ids = list_process_ids(first)
+            os.kill(process_ids[-1], signal.SIGKILL)
+            wait_until(lambda earlier_ids=process_ids: list_process_ids(first) != earlier_ids)
+            if os.pread(other, 1, 100) != b"\0":
+                wait([punch])  # It could follow the write, or fail because of the restart.
+            os.pwrite(other, b"n" * STORE_OFFSET, 0)
+            with map_file(first / name) as (_, mapping):
+                mapping[STORE_OFFSET] = ord("s")
+                busy_process.join()
+                wait([punch])
+                mapping.flush()
+            assert os.pread(other, STORE_OFFSET + 1, 0) == b"n" * STORE_OFFSET + b"s"

@@ -1,6 +1,7 @@
 """Upgrades between the previous release and this one. scripts/test-upgrade builds that release and runs these tests."""
 
 import errno
+import mmap
 import os
 import shutil
 import sys
@@ -9,7 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import DCFS, run_command, wait_until
+from harness import DCFS, MIB, run_command, wait_until
+from system_calls import FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, open_descriptor, run_in_children
+from test_mappings import repeat_for
 from test_upgrade import get_upgrade_status, make_restart_command
 from training_job import check_checkpoint, run_training_job, write_checkpoint
 
@@ -144,3 +147,28 @@ def test_a_finalized_cluster_restores_an_earlier_backup_and_refuses_the_previous
     run_command(PREVIOUS_DCFS, "cluster", "start", "--dir", cluster.directory, "--server", 11)
     wait_until(lambda: "install a newer release" in read_log(cluster, "server-11"))
     cluster.wait_for_state(11, "down", "out")
+
+
+def test_a_punch_beside_another_writer_fails_no_page_fault(cluster):
+    first, second = cluster.mount() / "file", cluster.mount() / "file"
+    first.write_bytes(b"x" * MIB)
+
+    def punch_holes():
+        with open_descriptor(first, os.O_WRONLY) as descriptor:
+            for _ in repeat_for(10):
+                allocate_range(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 100, MIB // 2)
+
+    def write_bytes():
+        with open_descriptor(second, os.O_WRONLY) as descriptor:
+            for _ in repeat_for(10):
+                os.pwrite(descriptor, b"y", MIB - 1)
+                time.sleep(0.001)
+
+    def load_pages():
+        with open(first, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+            mapping.madvise(mmap.MADV_RANDOM)  # The kernel then does not repeat a failed read.
+            for _ in repeat_for(10):
+                assert mapping[: MIB // 2 : MIB // 8][0] == ord("x")
+                time.sleep(0.0001)
+
+    run_in_children(lambda function: function(), [[punch_holes], [write_bytes]] + [[load_pages]] * 4)
