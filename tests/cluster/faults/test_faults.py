@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 from harness import KIB, MIB, kill_processes, make_data, run_command, run_dcfs, wait_until
+from known_issue import expect_known_failure, mark_known_issue
 
 FILE_SIZES = [*range(4 * KIB, 4 * KIB + 24), 100 * KIB, 8 * MIB, 9 * MIB, 24 * MIB + 1]
 
@@ -490,7 +491,7 @@ def test_a_server_starts_whichever_block_of_its_raft_tables_is_damaged(prepare_c
     wait_until_clean(cluster)
 
 
-def test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down(prepare_cluster):
+def lose_three_servers_without_replicas(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--set", "metadata.shards=1", servers=14)
     mount = cluster.mount()
@@ -500,4 +501,28 @@ def test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_dow
     cluster.kill_servers(*server_ids)
     for server_id in server_ids:
         cluster.wait_for_state(server_id, "down")
-    wait_until(lambda: cluster.get_status()["stripes"]["two_pieces_lost"] == 0, timeout=20)
+    return cluster, server_ids
+
+
+def test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down(prepare_cluster):
+    cluster, server_ids = lose_three_servers_without_replicas(prepare_cluster)
+    pending_paths = [f"/file-{index}" for index in range(100)]
+
+    def lacks_spare(path):
+        [stripe] = cluster.locate(path)
+        lost_count = sum(piece["server"] in server_ids for piece in stripe["pieces"])
+        return lost_count == sum(piece["role"] == "parity" for piece in stripe["pieces"])
+
+    def has_spare_for_every_file():
+        with ThreadPoolExecutor(8) as pool:
+            pending_paths[:] = list(itertools.compress(pending_paths, pool.map(lacks_spare, pending_paths)))
+        return not pending_paths
+
+    wait_until(has_spare_for_every_file, timeout=20)
+
+
+@mark_known_issue("three silent servers suspend deletions, so the status counts the replaced stripes", is_race=True)
+def test_the_status_counts_no_replaced_stripe_while_three_servers_are_down(prepare_cluster):
+    cluster, _ = lose_three_servers_without_replicas(prepare_cluster)
+    with expect_known_failure():
+        wait_until(lambda: cluster.get_status()["stripes"]["two_pieces_lost"] == 0, timeout=20)

@@ -310,3 +310,20 @@ def test_a_backup_into_the_cluster_itself_is_refused(prepare_cluster):
     other_cluster.create("--set", "metadata.shards=1", servers=5, drive_size="64MiB")
     for path in [mount / "backup", mount / "backups/backup"]:
         other_cluster.run_client_command("metadata backup", path)
+
+
+def test_purges_of_a_lost_shards_files_do_not_block_its_recovery(cluster):
+    mount = cluster.mount()
+    directories = [mount / str(index) for index in range(16)]
+    for directory in directories:
+        directory.mkdir()
+    # The low bits of an inode number identify its shard.
+    directory = next(path for path in directories if path.stat().st_ino % 128 != mount.stat().st_ino % 128)
+    (directory / "kept").write_bytes(b"data")
+    for index in range(100):
+        (directory / str(index)).touch()
+        cluster.run_client_command("trash add", f"/{directory.name}/{index}")
+    erase_stores(cluster, list_replica_stores(cluster, 2)[:3])
+    cluster.run_client_command("trash purge", "/", "--all")
+    cluster.run_client_command("metadata recover-quorum")
+    assert (directory / "kept").read_bytes() == b"data"

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, import_package, make_data, run_dcfs, wait_until
-from system_calls import expect_errno
+from system_calls import FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, expect_errno, open_descriptor
 from teams import mount_as_team
 from test_metadata_recovery import back_up, start_servers
 
@@ -184,3 +184,16 @@ def test_a_wait_for_a_lock_ends_after_a_short_expiry(cluster):
         holder.flock(fcntl.LOCK_UN)
         waiter.join(20)
         assert not waiter.is_alive()
+
+
+def test_squashed_root_can_punch_a_file_that_it_may_only_write(cluster):
+    cluster.run_client_command("volume create", "own")
+    path = cluster.mount() / "own/file"
+    path.write_bytes(b"secret")
+    path.chmod(0o622)
+    mount, _ = mount_as_team(cluster, "team", "--volume", "own:rw", "--squash-root")
+    with open_descriptor(mount / "own/file", os.O_WRONLY) as descriptor:
+        allocate_range(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 2)
+    assert path.read_bytes() == b"\0\0cret"
+    with expect_errno(errno.EACCES):
+        (mount / "own/file").read_bytes()

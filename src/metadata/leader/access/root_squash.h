@@ -4,8 +4,8 @@
 
 namespace dcfs::metadata {
 
-// The values are the permission bits that an inode of root needs if root is squashed.
-enum class InodeAccess : uint8_t { kAttributes = 0, kSearch = 1, kWrite = 2, kRead = 4 };
+// The values are the permission bits of which an inode of root needs one if root is squashed.
+enum class InodeAccess : uint8_t { kAttributes = 0, kSearch = 1, kWrite = 2, kRead = 4, kReadOrWrite = 6 };
 
 // Returns kPermissionDenied if `credential` squashes root, and `inode` belongs to root and denies `access` to others.
 Status check_squashed_access(const proto::CredentialRecord& credential, const proto::Attributes& inode,

@@ -121,8 +121,24 @@ class TrashPurger {
     co_return Status();
   }
 
+  // A shard that awaits its repair refuses to remove a file. The purge would keep the entry's lock until its timeout,
+  // and the repair needs that lock.
+  Task<Status> check_shard_repaired(std::string name) {
+    const auto entry = trash_.get_entries().find(name);
+    if (entry == trash_.get_entries().end() || S_ISDIR(entry->second.stored.file_type()) ||
+        !has_unchecked_recovery(leadership_.cluster.get_map())) {
+      co_return Status();
+    }
+    const ShardId shard_id = get_owner_shard(entry->second.stored.inode_id());
+    DCFS_CO_ASSIGN_OR_RETURN(const auto statistics, co_await call_shard_leader<proto::GetShardStatistics>(
+                                                        leadership_.cluster, shard_id, {}, timeouts::kCallTimeout));
+    co_return statistics.awaits_repair() ? Status(ErrorCode::kUnavailable, describe_unfinished_recovery(shard_id))
+                                         : Status();
+  }
+
   // If the entry is still due, deletes its file or puts its directory on `purge.path`.
   Task<Status> start_purge(Purge& purge) {
+    DCFS_CO_RETURN_IF_ERROR(co_await check_shard_repaired(purge.name));
     const KeyedMutex::Guard guard = co_await lock_name(leadership_, kTrashInode, purge.name);
     if (!trash_.get_entries().contains(purge.name) || !is_due(purge.name)) co_return Status();
     proto::EntryRecord entry = trash_.get_entries().at(purge.name).stored;
