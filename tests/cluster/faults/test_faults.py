@@ -506,19 +506,27 @@ def lose_three_servers_without_replicas(prepare_cluster):
 
 def test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down(prepare_cluster):
     cluster, server_ids = lose_three_servers_without_replicas(prepare_cluster)
-    pending_paths = [f"/file-{index}" for index in range(100)]
+    deadline = time.monotonic() + 20
 
-    def lacks_spare(path):
-        [stripe] = cluster.locate(path)
-        lost_count = sum(piece["server"] in server_ids for piece in stripe["pieces"])
-        return lost_count == sum(piece["role"] == "parity" for piece in stripe["pieces"])
+    def count_spare_pieces(index):
+        [stripe] = cluster.locate(f"/file-{index}")
+        return sum((piece["role"] == "parity") - (piece["server"] in server_ids) for piece in stripe["pieces"])
 
-    def has_spare_for_every_file():
+    def list_spare_counts():
         with ThreadPoolExecutor(8) as pool:
-            pending_paths[:] = list(itertools.compress(pending_paths, pool.map(lacks_spare, pending_paths)))
-        return not pending_paths
+            spare_counts[:] = pool.map(count_spare_pieces, range(100))
+        return spare_counts
 
-    wait_until(has_spare_for_every_file, timeout=20)
+    spare_counts = []
+    wait_until(lambda: 0 not in list_spare_counts(), timeout=20)
+    assert time.monotonic() < deadline
+    # The map names a piece's drive, and only a further loss shows that the piece is there.
+    next_server_id = min(set(range(14)) - set(cluster.list_leaders_first()) - set(server_ids))
+    time.sleep(max(deadline - time.monotonic(), 0))
+    cluster.kill_servers(next_server_id)
+    mount = cluster.mount()
+    for index, spare_count in enumerate(spare_counts):
+        assert spare_count < 0 or (mount / f"file-{index}").read_bytes() == make_data(4 * KIB, index)
 
 
 @mark_known_issue("three silent servers suspend deletions, so the status counts the replaced stripes", is_race=True)
