@@ -10,6 +10,7 @@ import inspect
 import os
 import posixpath
 import re
+import stat
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from glob import has_magic
@@ -61,19 +62,23 @@ def match_pattern(file_system: Any, pattern: str, maxdepth: int | None = None) -
     ]
 
 
-def make_entry_identifier(file_system: Any) -> Callable[[str], Hashable]:
-    """Returns a function that has one value for all paths of a directory entry, such as "c" and "./c"."""
-    identify_directory = functools.cache(file_system._identify_directory)
-    return lambda path: (identify_directory(posixpath.dirname(path)), posixpath.basename(path))
+def make_entry_identifier(file_system: Any) -> Callable[[str], str]:
+    """Returns a function that has one value for all paths of a directory entry, such as "c" and "new/../c"."""
+    resolve_directory = functools.cache(file_system._resolve_path)
+    return lambda path: posixpath.join(resolve_directory(posixpath.dirname(path)), posixpath.basename(path))
 
 
 def _make_file_identifier(file_system: Any) -> Callable[[str], Hashable]:
-    """Like make_entry_identifier(), but all links to an existing file have one value, because a copy follows them."""
+    """Like make_entry_identifier(), but all links to a file have one value, even if a copy has yet to create it."""
     identify_entry = make_entry_identifier(file_system)
 
     def identify_file(path: str) -> Hashable:
-        status: os.stat_result | None = file_system._find_status(path)
-        return status.st_ino if status else identify_entry(path)
+        entry = identify_entry(path)
+        status: os.stat_result | None = file_system._find_status(entry, follow_symlinks=False)
+        if status and stat.S_ISLNK(status.st_mode):
+            entry = file_system._resolve_path(entry)
+            status = file_system._find_status(entry, follow_symlinks=False)
+        return (status.st_dev, status.st_ino) if status else entry
 
     return identify_file
 
@@ -84,8 +89,11 @@ class LocalFiles(local.LocalFileSystem):  # type: ignore[misc]
     def lexists(self, path: str, **options: Any) -> bool:
         return os.path.lexists(self._strip_protocol(path))
 
-    def _identify_directory(self, path: str) -> str:
+    def _resolve_path(self, path: str) -> str:
         return os.path.realpath(path)
+
+    def _find_status(self, path: str, follow_symlinks: bool) -> os.stat_result | None:
+        return os.stat(path, follow_symlinks=follow_symlinks) if os.path.lexists(path) else None
 
     def _list_tree(self, path: str, maxdepth: int | None) -> list[str]:
         return list(self.find(path, maxdepth, withdirs=True))
@@ -109,12 +117,12 @@ class Transfer:
         options: dict[str, Any],
     ) -> None:
         callback = NoOpCallback() if callback is None else callback
+        pairs = self.list_pairs(source, target)
         if self.is_single_directory(source, target):
             transfer_directory(
                 convert_to_plain_path(source), convert_to_plain_path(target), self.recursive, callback, **options
             )
             return
-        pairs = self.list_pairs(source, target)
         callback.set_size(len(pairs))
         for pair in callback.wrap(pairs):
             if hasattr(type(callback), "branched"):  # fsspec 2022 has only branch().
@@ -128,11 +136,12 @@ class Transfer:
         """That case is left to fsspec, whose versions differ in whether an existing `target` gets a subdirectory.
 
         They all mistake a path with brackets for a pattern. With `maxdepth`, they give the only file the name of
-        `target`, or ignore the depth.
+        `target`, or ignore the depth. They append a final ".." to `target`.
         """
         if self.maxdepth is not None or not all(isinstance(path, str | os.PathLike) for path in (source, target)):
             return False
-        return not has_magic(self.source_file_system._strip_protocol(source)) and self.source_file_system.isdir(source)
+        path = self.source_file_system._strip_protocol(source)
+        return not has_magic(path) and posixpath.basename(path) != ".." and self.source_file_system.isdir(source)
 
     def list_pairs(self, source: Any, target: Any) -> list[tuple[str, str]]:
         """Raises ValueError if one file would overwrite another source or target."""
@@ -145,13 +154,14 @@ class Transfer:
             for path in self._list_descendants(root, source):
                 if path not in named_sources:
                     pairs[path, posixpath.join(root_target, posixpath.relpath(path, root))] = None
-        identify_entry = make_entry_identifier(self.target_file_system)
+        identify_target = _make_file_identifier(self.target_file_system)
         source_by_target = {}
         if self.source_file_system is self.target_file_system:
-            identify_entry = _make_file_identifier(self.target_file_system)
-            source_by_target = {identify_entry(path): path for path, _ in pairs}
+            source_by_target = {identify_target(path): path for path, _ in pairs}
+        elif self.target_file_system._intrans:  # A transaction replaces a link instead of following it.
+            identify_target = make_entry_identifier(self.target_file_system)
         for path, target_path in pairs:
-            other_path = source_by_target.setdefault(identify_entry(target_path), path)
+            other_path = source_by_target.setdefault(identify_target(target_path), path)
             if other_path != path and not self.source_file_system.isdir(path):
                 raise ValueError(f"the target {target_path} of {path} is also another source or target")
         return list(pairs)

@@ -37,6 +37,7 @@ from dcfs._fsspec_transfers import (
 from dcfs._process_exit import flush_at_exit
 
 _COPY_BUFFER_SIZE = 4 * 1024 * 1024
+_MAX_LINK_COUNT = 40  # A path with more symbolic links gives ELOOP.
 _CHARACTER_CLASS = re.compile(r"\[(?:!|(?!!))(?:\]|(?!\]))[^\]/]*\]")
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory"}
 # fsspec's base classes take any error for a missing path, also the EIO of an outage.
@@ -270,15 +271,18 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         if matches and self._remove_paths(matches, recursive) == 0:
             raise FileNotFoundError(errno.ENOENT, "another caller has removed every match", path)
 
-    def _identify_directory(self, path: str) -> tuple[int | str, ...]:
-        """Returns the inode number of the last ancestor that exists, and the names below it."""
-        if status := self._find_status(path):
-            return (status.st_ino,)
-        parent, name = posixpath.split(path)
-        identity = self._identify_directory(parent)
-        if name == ".." and len(identity) > 1:
-            return identity[:-1]
-        return identity if name == "." else (*identity, name)
+    def _resolve_path(self, path: str) -> str:
+        """Like os.path.realpath(), it takes a missing component for a directory, which a transfer would create."""
+        resolved_path, names, link_count = "/", path.split("/"), 0
+        while names:
+            resolved_path = posixpath.normpath(posixpath.join(resolved_path, names.pop(0)))
+            status = self._find_status(resolved_path, follow_symlinks=False)
+            if status and stat.S_ISLNK(status.st_mode) and link_count < _MAX_LINK_COUNT:
+                link_count += 1
+                destination = self.client.readlink(resolved_path)
+                resolved_path = "/" if destination.startswith("/") else posixpath.dirname(resolved_path)
+                names[:0] = destination.split("/")
+        return resolved_path
 
     def _expand_pattern(self, pattern: str) -> list[str]:
         """Children come before their parents."""
@@ -432,11 +436,13 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         if not self.isdir(rpath):
             self._open(rpath).close()  # fsspec 2022 truncates the local file before it opens the source.
             if isinstance(lpath, str | os.PathLike):
-                self._check_distinct_files(lpath, rpath)
                 os.makedirs(os.path.dirname(lpath) or ".", exist_ok=True)
+                self._check_distinct_files(lpath, rpath)
         super().get_file(rpath, lpath, *arguments, **options)
 
     def put_file(self, lpath: Any, rpath: str, *arguments: Any, **options: Any) -> None:
+        if os.path.isfile(lpath):
+            self.makedirs(self._parent(os.fspath(rpath)), exist_ok=True)
         self._check_distinct_files(lpath, rpath)
         is_plain = not self._intrans and not arguments and options.keys() <= {"callback"}
         if not is_plain or not os.path.isfile(lpath) or os.path.getsize(lpath) > _COPY_BUFFER_SIZE:
@@ -446,7 +452,6 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
             data = source.read()
         callback = options.get("callback") or NoOpCallback()
         callback.set_size(len(data))
-        self.makedirs(self._parent(os.fspath(rpath)), exist_ok=True)
         self.pipe_file(rpath, data)
         callback.relative_update(len(data))
 
@@ -460,7 +465,10 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         self.client.write_file(path, value)
 
     def _check_distinct_files(self, lpath: Any, rpath: str) -> None:
-        """`lpath` may be `rpath` on a mount, and opening the target would then truncate the source."""
+        """`lpath` may be `rpath` on a mount, and opening the target would then truncate the source.
+
+        The target's directories must exist, because a path such as "new/../source" leads nowhere without them.
+        """
         if not os.path.isfile(lpath):
             return
         before, status = os.stat(lpath), self._find_status(rpath)
@@ -475,10 +483,10 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         if self.isdir(path1):
             self.makedirs(path2, exist_ok=True)
             return
-        if self.exists(path2) and self.info(path1)["ino"] == self.info(path2)["ino"]:
-            raise shutil.SameFileError(f"{path1} and {path2} are the same file")
         with self._open(path1) as source:
             self.makedirs(self._parent(path2), exist_ok=True)
+            if self.exists(path2) and self.info(path1)["ino"] == self.info(path2)["ino"]:
+                raise shutil.SameFileError(f"{path1} and {path2} are the same file")
             with self.open(path2, "wb") as target:
                 shutil.copyfileobj(source, target, _COPY_BUFFER_SIZE)
 

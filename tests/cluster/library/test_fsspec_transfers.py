@@ -322,3 +322,63 @@ def test_a_transaction_flushes_a_frozen_wrapper(file_system):
     finally:
         gc.unfreeze()
     assert file_system.cat("/file") == b"record"
+
+
+@pytest.mark.parametrize("method_name", ["copy", "get", "put"])
+def test_two_targets_that_lead_to_one_file_are_refused(file_system, tmp_path, method_name):
+    local = fsspec.filesystem("file")
+    source_system = local if method_name == "put" else file_system
+    target_system, links = (local, os) if method_name == "get" else (file_system, file_system.client)
+    sources, target = [f"{tmp_path}/a", f"{tmp_path}/b"], f"{tmp_path}/target"
+    source_system.makedirs(str(tmp_path), exist_ok=True)
+    source_system.pipe(dict.fromkeys(sources, b"new"))
+    target_system.makedirs(target)
+    target_system.pipe_file(f"{target}/file", b"old")
+    links.link(f"{target}/file", f"{target}/hard")
+    links.symlink("file", f"{target}/symbolic")
+    links.symlink("missing", f"{target}/dangling")
+    links.symlink("new", f"{target}/dangling_directory")
+    for names in [
+        ("file", "hard"),
+        ("file", "symbolic"),
+        ("file", "new/../file"),
+        ("missing", "dangling"),
+        ("new/file", "dangling_directory/file"),
+    ]:
+        with pytest.raises(ValueError, match="also another source or target"):
+            getattr(file_system, method_name)(sources, [f"{target}/{name}" for name in names])
+    assert target_system.cat_file(f"{target}/file") == b"old"
+
+
+def test_a_transaction_replaces_two_links_of_one_file(file_system, tmp_path):
+    for name in "ab":
+        (tmp_path / name).write_text(name)
+    file_system.pipe_file("/a", b"old")
+    file_system.client.link("/a", "/b")
+    with file_system.transaction:
+        file_system.put([f"{tmp_path}/a", f"{tmp_path}/b"], ["/a", "/b"])
+    assert read_tree(file_system, "/") == {"a": "a", "b": "b"}
+
+
+@pytest.mark.parametrize("method_name", ["copy", "get", "put"])
+def test_a_path_through_a_missing_directory_is_not_copied_onto_itself(cluster, file_system, method_name):
+    file_system.pipe_file("/file", b"contents")
+    mount = cluster.mount()
+    source = f"{mount}/file" if method_name == "put" else "/file"
+    target = f"{mount}/new/../file" if method_name == "get" else "/new/../file"
+    with pytest.raises(shutil.SameFileError):
+        getattr(file_system, method_name)(source, target)
+    assert file_system.cat_file("/file") == b"contents"
+
+
+@pytest.mark.parametrize("method_name", ["copy", "get", "put"])
+def test_a_directory_with_two_dots_in_its_path_stays_inside_its_target(file_system, tmp_path, method_name):
+    local = fsspec.filesystem("file")
+    source_system = local if method_name == "put" else file_system
+    target_system = local if method_name == "get" else file_system
+    source_system.makedirs(f"{tmp_path}/data/run")
+    source_system.pipe_file(f"{tmp_path}/data/notes", b"copied")
+    target_system.makedirs(f"{tmp_path}/target/output")
+    target_system.pipe_file(f"{tmp_path}/target/notes", b"kept")
+    getattr(file_system, method_name)(f"{tmp_path}/data/run/..", f"{tmp_path}/target/output", recursive=True)
+    assert read_tree(target_system, f"{tmp_path}/target") == {"notes": "kept", "output/notes": "copied"}
