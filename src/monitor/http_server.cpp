@@ -38,6 +38,13 @@ HttpResponse get_page_state(const Poller& poller, std::string_view query) {
   return {.content_type = "application/json", .body = format_page_state(poller, time_ms * 1ms)};
 }
 
+// The series take 15 times the memory of their text, and the allocator keeps that for each thread that has built them.
+HttpResponse get_metrics(const Poller& poller) {
+  HttpResponse response{.content_type = "text/plain; version=0.0.4"};
+  poller.run_function([&] { response.body = format_metrics(poller); });
+  return response;
+}
+
 HttpResponse route_request(const Poller& poller, const mg_request_info& request) {
   const std::string_view method = request.request_method;
   if (method != "GET" && method != "HEAD") return {.status_code = 405, .body = "The monitor is read-only.\n"};
@@ -46,7 +53,7 @@ HttpResponse route_request(const Poller& poller, const mg_request_info& request)
   if (path == "/page.css") return {.content_type = "text/css", .body = std::string(kPageStyle)};
   if (path == "/page.js") return {.content_type = "text/javascript", .body = std::string(kPageScript)};
   if (path == "/state") return get_page_state(poller, request.query_string != nullptr ? request.query_string : "");
-  if (path == "/metrics") return {.content_type = "text/plain; version=0.0.4", .body = format_metrics(poller)};
+  if (path == "/metrics") return get_metrics(poller);
   return {.status_code = 404, .body = "The monitor serves / and /metrics.\n"};
 }
 

@@ -56,6 +56,11 @@ std::vector<Sample> Poller::list_samples(Duration after_wall_time) const {
   return samples;
 }
 
+void Poller::run_function(const std::function<void()>& function) const {
+  const std::lock_guard lock(function_mutex_);
+  client_.get_loop().run_function(function);
+}
+
 Task<> Poller::poll_repeatedly() {
   while (true) {
     const TimePoint start_time = get_time();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -48,6 +49,8 @@ class Poller {
   // Returns the result of the last poll.
   Result<std::shared_ptr<const Observation>> get_observation() const;
   std::vector<Sample> list_samples(Duration after_wall_time) const;
+  // Runs `function` on the thread that polls, and waits for it. Callers take turns, so polls continue between them.
+  void run_function(const std::function<void()>& function) const;
 
  private:
   Task<> poll_repeatedly();
@@ -55,6 +58,7 @@ class Poller {
   void record_observation(Result<std::shared_ptr<const Observation>> observation);
 
   ClientRuntime& client_;
+  mutable std::mutex function_mutex_;
   mutable std::mutex mutex_;
   Result<std::shared_ptr<const Observation>> observation_;
   std::deque<Sample> samples_;

@@ -14,11 +14,12 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from itertools import combinations
 from pathlib import Path
 
 import pytest
-from harness import DCFS, MIB, REPOSITORY, make_data, run_command, wait_until
+from harness import DCFS, MIB, REPOSITORY, import_package, make_data, run_command, wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
@@ -54,12 +55,37 @@ def fetch_metrics(url):
 
 
 @contextlib.contextmanager
-def run_monitor(cluster):
+def run_monitor_process(cluster):
     address = f"127.0.0.1:{cluster.base_port + MONITOR_PORT_OFFSET}"
     with run_in_background(DCFS, "monitor", "--config", cluster.config, "--listen", address) as process:
         wait_until(lambda: fetch_metrics(f"http://{address}").get("dcfs_manager_up") == 1)
-        yield f"http://{address}"
+        yield process, f"http://{address}"
     assert process.returncode == 0
+
+
+@contextlib.contextmanager
+def run_monitor(cluster):
+    with run_monitor_process(cluster) as (_, url):
+        yield url
+
+
+def test_the_memory_of_the_monitor_does_not_grow_with_its_scrapes(cluster):
+    def create_volume(volume_index):
+        cluster.run_client_command("volume create", f"volume-{volume_index}")
+        for user_id in range(1000, 1020):
+            client.mkdir(f"/volume-{volume_index}/{user_id}")
+            client.chown(f"/volume-{volume_index}/{user_id}", user_id, 0)
+
+    def read_resident_bytes():
+        return int(Path(f"/proc/{process.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGE_SIZE")
+
+    with import_package().Client(cluster.config) as client, ThreadPoolExecutor(8) as executor:
+        list(executor.map(create_volume, range(100)))
+    with run_monitor_process(cluster) as (process, url), ThreadPoolExecutor(8) as executor:
+        wait_until(lambda: fetch_text(f"{url}/metrics").count("\ndcfs_volume_user_bytes") >= 2000)
+        initial_bytes = read_resident_bytes()
+        list(executor.map(fetch_text, [f"{url}/metrics"] * 64))
+        assert read_resident_bytes() - initial_bytes < 40 * MIB
 
 
 def test_metrics_show_the_usage_of_volumes_and_their_users(cluster):
