@@ -16,6 +16,7 @@ namespace {
 // Servers and clients keep connections to every server.
 void reserve_descriptors() {
   constexpr uint64_t kReservedDescriptorCount = 8192;
+  reserve_standard_descriptors();
   const uint64_t descriptor_limit = raise_descriptor_limit();
   // Once a process has threads, each doubling of its descriptor table blocks for an RCU grace period.
   const auto last_descriptor = static_cast<int>(std::min(descriptor_limit, kReservedDescriptorCount) - 1);

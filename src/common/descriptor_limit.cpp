@@ -1,7 +1,9 @@
 #include "common/descriptor_limit.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 namespace dcfs {
 namespace {
@@ -22,6 +24,14 @@ uint64_t raise_descriptor_limit() {
 }
 
 uint64_t get_descriptor_limit() { return get_limit().rlim_cur; }
+
+void reserve_standard_descriptors() {
+  while (true) {
+    const int descriptor = open("/", O_PATH | O_CLOEXEC);
+    if (descriptor > STDERR_FILENO) close(descriptor);
+    if (descriptor < 0 || descriptor > STDERR_FILENO) return;
+  }
+}
 
 std::string describe_descriptor_limit() {
   return fmt::format("the process has reached its limit of {} open files: raise `ulimit -n` or LimitNOFILE",

@@ -15,6 +15,7 @@
 #include <thread>
 
 #include "common/buffer_pool.h"
+#include "common/descriptor_limit.h"
 #include "common/log.h"
 #include "common/scope_exit.h"
 #include "library/heap_exhaustion.h"
@@ -169,6 +170,7 @@ Result<std::shared_ptr<Connection>> Connection::create(const std::filesystem::pa
   std::call_once(fork_handlers_installed, install_fork_handlers);
   static std::once_flag new_handler_installed;
   std::call_once(new_handler_installed, install_new_handler);
+  reserve_standard_descriptors();
   check_free_descriptor();
   DCFS_ASSIGN_OR_RETURN(Identity identity, Identity::read_from_process());
   ProcessState& state = get_process_state();

@@ -274,3 +274,17 @@ def test_an_application_can_have_its_own_schema_of_the_same_name(cluster, tmp_pa
 int main(int, char** arguments) { dcfs::Client(arguments[1]).stat("/"); }
 """
     run_command(compile_program(source, tmp_path, f"-I{tmp_path}", "-lprotobuf"), cluster.config)
+
+
+def test_a_daemon_can_redirect_its_closed_standard_streams_after_connecting(cluster):
+    source = """
+import dcfs, os
+os.closerange(0, 3)
+client = dcfs.Client()
+null_descriptor = os.open("/dev/null", os.O_RDWR)
+for descriptor in range(3):
+    os.dup2(null_descriptor, descriptor)
+client.write_file("/file", b"contents")
+assert client.stat("/file").st_size == 8
+"""
+    run_python(cluster, source)
