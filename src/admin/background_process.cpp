@@ -131,6 +131,8 @@ void report_start(const Status& status) {
 
 void skip_start_report() { ::unsetenv(kReportVariable); }
 
+ProcessIdentity identify_process(pid_t pid) { return {.pid = pid, .start_time = read_start_time(pid)}; }
+
 bool is_process_running(const ProcessIdentity& process) { return !wait_for_exit(process, 0s); }
 
 void send_signal(const ProcessIdentity& process, int signal_number) {

@@ -39,6 +39,7 @@ void report_start(const Status& status);
 // For a process whose previous program has reported to the parent. Call it before starting any thread.
 void skip_start_report();
 
+ProcessIdentity identify_process(pid_t pid);
 bool is_process_running(const ProcessIdentity& process);
 // Does nothing if the process has ended.
 void send_signal(const ProcessIdentity& process, int signal_number);

@@ -50,6 +50,8 @@ void add_faults_command(CLI::App& parent) {
   command.add_option("--log-dir", options->log_directory, "Where to keep the logs, and the histories with violations");
   command.add_option("--mount-count", options->mount_count, "The number of clients")
       ->check(CLI::Range(1U, kMaxClientCount));
+  command.add_flag("--restart-mounts", options->restarts_mounts,
+                   "Let the supervisor restart a killed mount, instead of simulating a crash of its host");
   add_duration_option(command, "--duration", options->duration, "How long to inject faults");
   add_duration_option(command, "--grace-period", options->grace_period, "The cluster's rebuild.grace_period");
   add_duration_option(command, "--recovery-timeout", options->recovery_timeout, "How long each recovery may take");

@@ -51,7 +51,7 @@ Status run_fault_benchmark(const FaultOptions& options, nlohmann::ordered_json& 
   run.report_progress(fmt::format("started {} at Unix time {}", config_path.parent_path().string(),
                                   history::format_time(get_history_time())));
   FaultLog fault_log;
-  MountControl mounts(config_path, fault_log);
+  MountControl mounts(config_path, fault_log, options.restarts_mounts);
   while (mounts.get_mounts().size() < options.mount_count) DCFS_RETURN_IF_ERROR(mounts.add_client());
 
   RoundChecker checker(run, 0s);

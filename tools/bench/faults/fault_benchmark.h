@@ -12,6 +12,7 @@ struct FaultOptions {
   std::string directory = "/dev/shm";
   std::string log_directory;  // Also receives the history of each round with a violation.
   uint32_t mount_count = 3;
+  bool restarts_mounts = false;
   Duration duration = 5min;
   Duration grace_period = 5s;
   Duration recovery_timeout = 3min;

@@ -10,8 +10,9 @@ namespace dcfs::bench {
 // that the workload never sees the bare directory under a mount.
 class MountControl {
  public:
-  MountControl(std::filesystem::path config_path, FaultLog& fault_log)
-      : config_path_(std::move(config_path)), fault_log_(fault_log) {}
+  // With `restarts_mounts`, a killed daemon's supervisor replaces it. Otherwise a kill is a crash of its host.
+  MountControl(std::filesystem::path config_path, FaultLog& fault_log, bool restarts_mounts)
+      : config_path_(std::move(config_path)), fault_log_(fault_log), restarts_mounts_(restarts_mounts) {}
   ~MountControl();
 
   const MountList& get_mounts() const { return mounts_; }
@@ -25,9 +26,12 @@ class MountControl {
 
  private:
   Status start_daemon(size_t index);
+  Status wait_for_successor(size_t index);
+  std::filesystem::path get_log_path(size_t index) const;
 
   const std::filesystem::path config_path_;
   FaultLog& fault_log_;
+  const bool restarts_mounts_;
   MountList mounts_;
   std::vector<ProcessIdentity> processes_;
   std::vector<std::filesystem::path> dead_mount_points_;
