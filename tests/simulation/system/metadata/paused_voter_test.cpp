@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/system/support/fault_fixture.h"
 
 namespace dcfs {
@@ -157,6 +159,26 @@ TEST_P(PausedVoterTest, CandidatesThatKeepRestartingPostponeAnErrorOnlyOnce) {
     }
   }
   EXPECT_TRUE(client.is_idle());
+}
+
+TEST(AbsentVoterKnownIssueTest, ACallEndsInTimeIfTheLeaderRestartsBesideTwoPausedVoters) {
+  SimulatedClusterOptions options = make_small_stripe_options(1);
+  options.settings["metadata.shards"] = "1";
+  ClusterWithFiles cluster(options);
+  TestClient client(cluster);
+  constexpr RaftGroupId kRootShardGroup = 1;
+  const ServerId leader = cluster.find_leader(kRootShardGroup);
+  const auto members =
+      cluster.get_administrator().cluster->get_map().get_raft_groups().find(kRootShardGroup)->members();
+  int paused_count = 0;
+  for (const auto& member : members) {
+    if (member.server_id() != leader && paused_count++ < 2) cluster.get_server(member.server_id()).process->pause();
+  }
+  cluster.crash_server(leader);
+  cluster.begin_server_start(leader);
+  const TimePoint start_time = cluster.get_now();
+  client.make_directory("directory");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cluster.get_now() - start_time, 30s), "start_time");
 }
 
 }  // namespace
