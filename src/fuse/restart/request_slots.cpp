@@ -31,8 +31,8 @@ RequestSlots::RequestSlots(std::shared_ptr<char> memory, size_t size, int device
   for (; !untouched_slots_.empty() && untouched_slots_[0].header.len != 0;
        untouched_slots_ = untouched_slots_.subspan(1)) {
     Slot& slot = untouched_slots_[0];
-    // ReleaseResponder answers a RELEASE before it is executed.
-    if (slot.header.unique != 0 && (slot.header.opcode == FUSE_RELEASE || is_unanswered(device, slot.header.unique))) {
+    // ReleaseResponder answers a release before it is executed.
+    if (slot.header.unique != 0 && (is_release(slot.header) || is_unanswered(device, slot.header.unique))) {
       used_slots_[slot.header.unique] = &slot;
     } else {
       free_slot(slot);

@@ -14,6 +14,10 @@
 
 namespace dcfs::fuse {
 
+inline bool is_release(const fuse_in_header& request) {
+  return request.opcode == FUSE_RELEASE || request.opcode == FUSE_RELEASEDIR;
+}
+
 // Keeps the start of each unanswered request of one connection in shared memory. Before Linux 6.9, the kernel cannot
 // send a request again, and its caller waits forever unless somebody answers its id. The kernel itself copies each
 // request to its slot, so no crash can lose one. All methods are thread-safe.

@@ -44,7 +44,7 @@ ssize_t ReleaseResponder::read_from_device(std::span<char> buffer, const std::fu
       slots_ ? slots_->read_request(device_, buffer, on_start) : ::read(device_, buffer.data(), buffer.size());
   fuse_in_header header{};
   if (size > 0) std::memcpy(&header, buffer.data(), sizeof(header));
-  if (header.opcode == FUSE_RELEASE) {
+  if (is_release(header)) {
     const fuse_out_header reply{.len = sizeof(reply), .error = 0, .unique = header.unique};
     std::ignore = ::write(device_, &reply, sizeof(reply));  // It fails only if the connection has ended.
   }

@@ -15,8 +15,8 @@ namespace dcfs::fuse {
 
 class RequestSlots;
 
-// Reads the requests of a mount of the type fuseblk, and answers each RELEASE at once, even while the event loop is
-// blocked. The request is still dispatched, and the kernel ignores its second reply.
+// Reads the requests of a mount of the type fuseblk, and answers each RELEASE and RELEASEDIR at once, even while the
+// event loop is blocked. The request is still dispatched, and the kernel ignores its second reply.
 //
 // Many kernels before Linux 6.18 make the thread that drops the last reference to such a file wait for that reply. It
 // can be the event loop, as when its reply completes an io_submit(2) call whose descriptor is closed.

@@ -54,7 +54,9 @@ Result<UniqueDescriptor> mount_on_block_device(int device, const std::filesystem
     if (creates_source) DCFS_RETURN_IF_ERROR(enter_root_with_device(source, device));
     if (::fchdir(target.get()) != 0 ||
         ::mount(source.c_str(), ".", "fuseblk.dcfs", options.mount_flags, data.c_str()) != 0) {
-      return make_system_error(errno, "cannot mount the type fuseblk");
+      return make_system_error(errno, errno == EBUSY ? "cannot mount the type fuseblk, which before Linux 6.18 needs "
+                                                       "the kernel parameter bdev_allow_write_mounted=1"
+                                                     : "cannot mount the type fuseblk");
     }
     return {};
   };

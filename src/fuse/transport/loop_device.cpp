@@ -34,7 +34,9 @@ Result<UniqueDescriptor> attach_loop_device(int backing_file) {
 
 Result<UniqueDescriptor> attach_empty_loop_device() {
   const UniqueDescriptor backing_file(::memfd_create("dcfs-mount", MFD_CLOEXEC));
-  return attach_loop_device(backing_file.get());
+  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor device, attach_loop_device(backing_file.get()));
+  // Without CONFIG_BLK_DEV_WRITE_MOUNTED, the kernel mounts no device that is open for writing.
+  return open_descriptor(fmt::format("/proc/thread-self/fd/{}", device.get()), O_RDONLY);
 }
 
 }  // namespace dcfs::fuse

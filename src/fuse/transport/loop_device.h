@@ -6,6 +6,7 @@
 namespace dcfs::fuse {
 
 Result<UniqueDescriptor> attach_loop_device(int backing_file);
+// The device is writable, but the descriptor is not.
 Result<UniqueDescriptor> attach_empty_loop_device();
 
 }  // namespace dcfs::fuse

@@ -124,6 +124,8 @@ Result<std::shared_ptr<SSL_CTX>> create_tls_context(const Identity& identity, X5
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);  // Frames carry their own lengths.
+  // openssl.cnf can set it. The kernel would then keep encrypting after the connection has left TLS.
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_KTLS);
   return owner;
 }
 

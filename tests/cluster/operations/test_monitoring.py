@@ -101,6 +101,22 @@ def test_metrics_show_the_usage_of_volumes_and_their_users(cluster):
         wait_until(lambda: fetch_metrics(url).items() >= expected.items())
 
 
+def test_the_packaged_monitor_outlasts_the_shared_client(cluster, tmp_path, monkeypatch):
+    """Gives the monitor only the files that its unit and the override in the manual load."""
+    cluster.config.write_text(cluster.config.read_text().replace("client.pem", "administrator.pem"))
+    cluster.run_client_command("credential revoke", "shared-client")
+    text = "".join(
+        (REPOSITORY / name).read_text() for name in ("packaging/dcfs-monitor.service", "docs/credentials.md")
+    )
+    for name, source in re.findall(r"LoadCredential=([\w.]+):/etc/dcfs/([\w.]+)", text):
+        shutil.copy(next(cluster.directory.rglob(source)), tmp_path / name)
+    config = tmp_path / "client.toml"
+    config.write_text(re.sub(r'"[^"]*/(\w+\.pem)"', r'"\1"', config.read_text()))
+    monkeypatch.setattr(cluster, "config", config)
+    with run_monitor(cluster) as url:
+        assert fetch_metrics(url)["dcfs_manager_up"] == 1
+
+
 @pytest.fixture
 def slow_cluster(prepare_cluster):
     """A cluster whose rebuild of one server takes several seconds."""

@@ -11,13 +11,15 @@
 namespace dcfs::fuse {
 namespace {
 
-TEST(ReleaseResponderTest, ALoopThatWaitsForAReleaseGetsItsReplyAndThenAllRequestsInOrder) {
+void check_reply_to_blocked_loop(uint32_t release_opcode) {
   std::array<int, 2> sockets{};
   ASSERT_EQ(::socketpair(AF_UNIX, SOCK_SEQPACKET, 0, sockets.data()), 0);
   const UniqueDescriptor kernel(sockets[0]);
   const UniqueDescriptor device(sockets[1]);
   ASSERT_EQ(::fcntl(device.get(), F_SETFL, O_NONBLOCK), 0);
-  const std::vector<uint32_t> opcodes{FUSE_WRITE, FUSE_LOOKUP, FUSE_RELEASE};
+  const timeval timeout{.tv_sec = 60, .tv_usec = 0};
+  ASSERT_EQ(::setsockopt(kernel.get(), SOL_SOCKET, SO_RCVTIMEO, &timeout, sizeof(timeout)), 0);
+  const std::vector<uint32_t> opcodes{FUSE_WRITE, FUSE_LOOKUP, release_opcode};
   std::vector<uint32_t> dispatched_opcodes;
   EventLoop loop("test");
   loop.run_task([&]() -> Task<> {
@@ -33,10 +35,18 @@ TEST(ReleaseResponderTest, ALoopThatWaitsForAReleaseGetsItsReplyAndThenAllReques
     }
     fuse_out_header reply{};
     EXPECT_GT(::read(kernel.get(), &reply, sizeof(reply)), 0);
-    EXPECT_EQ(reply.unique, FUSE_RELEASE);
+    EXPECT_EQ(reply.unique, release_opcode);
     while (dispatched_opcodes.size() < opcodes.size()) co_await sleep_for(1ms);
   });
   EXPECT_EQ(dispatched_opcodes, opcodes);
+}
+
+TEST(ReleaseResponderTest, ALoopThatWaitsForAReleaseGetsItsReplyAndThenAllRequestsInOrder) {
+  check_reply_to_blocked_loop(FUSE_RELEASE);
+}
+
+TEST(ReleaseResponderTest, ALoopThatWaitsForTheReleaseOfADirectoryGetsItsReply) {
+  check_reply_to_blocked_loop(FUSE_RELEASEDIR);
 }
 
 }  // namespace
