@@ -80,7 +80,7 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
   Channel& channel = *server->channel_;
   file_system.attach_restart_log(channel.get_restart_memory().get_log_memory(), RestartMemory::kLogSize);
   // Timeouts need the right to inspect each caller.
-  if (!fuse_options.is_unprivileged) state.directory_timeouts.start();
+  if (!fuse_options.is_unprivileged) state.directory_timeouts.start(fuse_options.caches_directory_attributes);
   if (inherited) {
     DCFS_RETURN_IF_ERROR(server->take_over(*inherited, supervisor));
     return server;

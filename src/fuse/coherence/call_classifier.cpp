@@ -10,6 +10,7 @@
 #include <span>
 
 #include "common/inode_number.h"
+#include "fuse/coherence/submitted_writes.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -21,6 +22,32 @@ constexpr Duration kShortDirectSleepTimeout = 100us;
 constexpr Duration kMaxCpuTimeBeforeSleep = 5ms;
 constexpr Duration kMinRetryDelay = 10us;
 constexpr Duration kMaxRetryDelay = 1ms;
+
+// Paces the inspections of a thread that is still runnable.
+class SleepPoller {
+ public:
+  explicit SleepPoller(uint64_t thread_id, Duration timeout = kSleepTimeout)
+      : thread_id_(thread_id), deadline_(get_time() + timeout) {}
+
+  // Returns false after the timeout, or once the thread has computed for so long that it has left its call.
+  Task<bool> wait_for_retry() {
+    if (get_time() >= deadline_) co_return false;
+    if (delay_ == kMaxRetryDelay) {
+      const Duration cpu_time = get_thread_status(thread_id_).cpu_time;
+      if (!initial_cpu_time_) initial_cpu_time_ = cpu_time;
+      if (cpu_time - *initial_cpu_time_ > kMaxCpuTimeBeforeSleep) co_return false;
+    }
+    co_await (delay_ == Duration::zero() ? yield_now() : sleep_for(delay_));
+    delay_ = std::clamp(2 * delay_, kMinRetryDelay, kMaxRetryDelay);
+    co_return true;
+  }
+
+ private:
+  const uint64_t thread_id_;
+  const TimePoint deadline_;
+  Duration delay_{};
+  std::optional<Duration> initial_cpu_time_;
+};
 
 struct CreatingCall {
   int64_t number;
@@ -140,18 +167,6 @@ bool is_transient_lookup(uint64_t thread_id, const SystemCall& call, const std::
   return is_move && (source.second == name || target.second == name);
 }
 
-// Returns the call of a thread that has sent a synchronous request, if it can be inspected.
-Task<std::optional<SystemCall>> wait_for_system_call(uint64_t thread_id, Semaphore& workers) {
-  const TimePoint deadline = get_time() + kSleepTimeout;
-  const auto get_call = [thread_id] { return get_system_call(thread_id); };
-  Result<SystemCall> call = co_await run_on_worker(workers, get_call);
-  while (call.get_code() == ErrorCode::kUnavailable && get_time() < deadline) {
-    co_await sleep_for(kMaxRetryDelay);
-    call = co_await run_on_worker(workers, get_call);
-  }
-  co_return call.is_ok() && !call->is_in_io_uring_worker ? std::optional(*call) : std::nullopt;
-}
-
 Task<bool> is_in_call(uint64_t thread_id, std::span<const int64_t> numbers, Semaphore& workers) {
   const std::optional<SystemCall> call = co_await wait_for_system_call(thread_id, workers);
   co_return call&& std::ranges::count(numbers, call->number) > 0;
@@ -162,20 +177,41 @@ Task<bool> is_in_call(uint64_t thread_id, std::span<const int64_t> numbers, Sema
 Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers) {
   if (transfer.call) co_return *transfer.call;
   const bool is_direct = (transfer.flags & O_DIRECT) != 0;
-  const TimePoint deadline = get_time() + (is_direct && !expects_sleep ? kShortDirectSleepTimeout : kSleepTimeout);
+  SleepPoller poller(transfer.thread_id, is_direct && !expects_sleep ? kShortDirectSleepTimeout : kSleepTimeout);
   const auto get_call = [thread_id = transfer.thread_id] { return get_transfer_call(thread_id); };
-  std::optional<Duration> initial_cpu_time;
-  for (Duration delay{};; delay = std::clamp(2 * delay, kMinRetryDelay, kMaxRetryDelay)) {
+  while (true) {
     // Only the issuer of an asynchronous request can be in execve(2), where it would block the event loop.
     Result<TransferCall> call = is_direct ? co_await run_on_worker(workers, get_call) : get_call();
-    if (call.get_code() != ErrorCode::kUnavailable || get_time() >= deadline) co_return call;
-    if (delay == kMaxRetryDelay) {
-      const Duration cpu_time = get_thread_status(transfer.thread_id).cpu_time;
-      if (!initial_cpu_time) initial_cpu_time = cpu_time;
-      if (cpu_time - *initial_cpu_time > kMaxCpuTimeBeforeSleep) co_return call;
-    }
-    co_await (delay == Duration::zero() ? yield_now() : sleep_for(delay));
+    if (call.get_code() != ErrorCode::kUnavailable || !co_await poller.wait_for_retry()) co_return call;
   }
+}
+
+Task<std::optional<SystemCall>> wait_for_system_call(uint64_t thread_id, Semaphore& workers) {
+  for (SleepPoller poller(thread_id);;) {
+    const Result<SystemCall> call = co_await run_on_worker(workers, [thread_id] { return get_system_call(thread_id); });
+    if (call.get_code() != ErrorCode::kUnavailable || !co_await poller.wait_for_retry())
+      co_return call.is_ok() && !call->is_in_io_uring_worker ? std::optional(*call) : std::nullopt;
+  }
+}
+
+// The kernel pins the pages of the next part without a reply, so the thread's next sleep is in that step or after it.
+Task<bool> is_blocked_before_next_part(Transfer transfer, Buffer payload, std::function<bool()> has_later_request,
+                                       Semaphore& workers) {
+  using enum ThreadStatus::State;
+  std::optional<bool> has_next_part;
+  for (SleepPoller poller(transfer.thread_id); !has_later_request();) {
+    const ThreadStatus::State state = get_thread_status(transfer.thread_id).state;
+    // A fatal signal ends the step at any page, and the kernel still sends the earlier ones.
+    if (state == kExited && is_thread_killed(transfer.thread_id)) co_return true;
+    if (state == kSleeping || state == kExited) break;
+    if (state == kUninterruptible) {
+      if (!has_next_part)
+        has_next_part = co_await run_on_worker(workers, [=] { return has_unsent_vectors(transfer, payload); });
+      if (has_next_part == false || (has_next_part && !is_waiting_for_page(transfer.thread_id))) break;
+    }
+    if (!co_await poller.wait_for_retry()) break;
+  }
+  co_return has_next_part == true && !has_later_request();
 }
 
 Task<DirectoryNodes::Lookup> inspect_lookup(pid_t thread_id, std::string name, Semaphore& workers) {

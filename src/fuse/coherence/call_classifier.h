@@ -44,6 +44,13 @@ Task<std::invoke_result_t<Function>> run_on_worker(Semaphore& workers, Function 
 
 // Returns the call in which the thread of `transfer` sleeps. Unless it `expects_sleep`, it hardly waits with O_DIRECT.
 Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers);
+// Returns the call of a thread that has sent a synchronous request, if it can be inspected.
+Task<std::optional<SystemCall>> wait_for_system_call(uint64_t thread_id, Semaphore& workers);
+// For a write whose call may continue. True if the kernel has split it at the most vectors that a request can have, and
+// its thread stays blocked in the submission, or if the thread is killed. `has_later_request` tells that the thread has
+// sent another request.
+Task<bool> is_blocked_before_next_part(Transfer transfer, Buffer payload, std::function<bool()> has_later_request,
+                                       Semaphore& workers);
 
 // Describes the call for which a thread looks up `name`, as far as its arguments show that. A transient lookup is of
 // the last name of the new path of mkdir(2), mknod(2), symlink(2) or link(2), or of either path of a rename(2) between

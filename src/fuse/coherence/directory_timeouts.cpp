@@ -24,16 +24,19 @@ DirectoryTimeouts::~DirectoryTimeouts() {
   handle_change(/*directory=*/0);
 }
 
-void DirectoryTimeouts::start() {
+void DirectoryTimeouts::start(bool grants_attribute_timeouts) {
   inherited_grants_ = replies_.recover_replies();
   for (const auto& grant : inherited_grants_) invalidate_attributes(device_, grant->node);
   last_expiry_time_ = get_time();
   is_started_ = true;
+  grants_attribute_timeouts_ = grants_attribute_timeouts;
   metadata_.set_change_handler(std::bind_front(&DirectoryTimeouts::handle_change, this));
   tasks_.spawn(erase_expired_grants_periodically());
 }
 
 uint64_t DirectoryTimeouts::find_cacheable_version(NodeId node) const {
+  // The kernel lets root use whatever has a timeout.
+  if (file_system_.squashes_root()) return 0;
   const InodeId inode = nodes_.get_inode(node);
   if (!is_started_ || (node != inode && node != kRootNode) || !nodes_.contains(node) || is_suspended()) return 0;
   return metadata_.find_leased_version(inode, get_time() + options_.min_remaining_lease_time);
@@ -42,7 +45,9 @@ uint64_t DirectoryTimeouts::find_cacheable_version(NodeId node) const {
 // An outdated name needs both its entry and its parent's attributes. Each kind is granted only once the timeouts of the
 // other have started, so one of the two ends within the lease even if this process never runs again.
 Duration DirectoryTimeouts::grant_attribute_timeout(NodeId node, uint64_t version, pid_t thread) {
-  if (thread == 0 || version == 0 || find_cacheable_version(node) != version || !inherited_grants_.empty()) return 0s;
+  if (!grants_attribute_timeouts_ || thread == 0 || version == 0 || find_cacheable_version(node) != version ||
+      !inherited_grants_.empty())
+    return 0s;
   Directory& directory = get_directory(node);
   for (const auto& entry : directory.entries) {
     if (!replies_.is_applied(*entry->grant)) return 0s;

@@ -34,8 +34,9 @@ class DirectoryTimeouts {
                     PageCache& pages, DirectoryTimeoutOptions options = {});
   ~DirectoryTimeouts();
 
-  // Takes over the timeouts of the previous program from the restart log, and begins to grant some.
-  void start();
+  // Takes over the timeouts of the previous program from the restart log, and begins to grant some. The timeout of
+  // attributes can outlast the lease while no process of the mount runs. That of an entry alone answers no call.
+  void start(bool grants_attribute_timeouts);
 
   // Call it for each LOOKUP and GETATTR.
   void record_request(pid_t thread) { replies_.record_request(thread); }
@@ -101,6 +102,7 @@ class DirectoryTimeouts {
   const DirectoryTimeoutOptions options_;
   TimedReplies replies_;
   bool is_started_ = false;
+  bool grants_attribute_timeouts_ = false;
   std::unordered_map<NodeId, Directory> directories_;
   std::vector<std::shared_ptr<Reply>> inherited_grants_;
   TimePoint last_expiry_time_ = TimePoint::min();

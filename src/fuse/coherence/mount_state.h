@@ -15,9 +15,9 @@ namespace dcfs::fuse {
 struct MountState {
   MountState(FileSystem& file_system, Channel& channel, std::unique_ptr<NotifierThreads> threads,
              std::unique_ptr<SupervisorMemory> memory, std::shared_ptr<const OpenerProcessIds> opener_ids)
-      : lock_attribution(std::make_shared<LockAttribution>(
-            channel.get_mount_point().get_device(),
-            [&file_system](FileHandle handle) { return file_system.check_readable(handle).is_ok(); },
+      : device(channel.get_mount_point().get_device()),
+        lock_attribution(std::make_shared<LockAttribution>(
+            device, [&file_system](FileHandle handle) { return file_system.check_readable(handle).is_ok(); },
             file_system.get_restart_log())),
         openers(std::move(opener_ids)),
         nodes(&file_system.get_restart_log(),
@@ -51,6 +51,7 @@ struct MountState {
     return sizes.remove_references(node, count);
   }
 
+  const dev_t device;
   const std::shared_ptr<LockAttribution> lock_attribution;
   std::shared_ptr<const OpenerProcessIds> openers;
   DirectoryNodes nodes;

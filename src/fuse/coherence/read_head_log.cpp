@@ -26,8 +26,18 @@ ReadHeadLog::Record ReadHeadLog::add_head(const Position& position, const Buffer
   return make_record(last_number_);
 }
 
+void ReadHeadLog::keep_stalled_head(const Position& position, RecoveredHead head) {
+  head.is_stalled = true;
+  recovered_heads_[position] = std::move(head);
+}
+
 ReadHeadLog::RecoveredHead ReadHeadLog::take_recovered_head(const Position& position) {
   auto entry = recovered_heads_.extract(position);
+  for (auto other = recovered_heads_.lower_bound({position.inode, position.thread_id}),
+            end = recovered_heads_.lower_bound({position.inode, position.thread_id + 1});
+       other != end;) {
+    other = other->second.is_stalled ? recovered_heads_.erase(other) : std::next(other);
+  }
   return entry ? std::move(entry.mapped()) : RecoveredHead();
 }
 

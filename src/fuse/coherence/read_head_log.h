@@ -31,6 +31,7 @@ class ReadHeadLog {
   struct RecoveredHead {
     Buffer bytes;
     Record record;
+    bool is_stalled = false;
   };
 
   explicit ReadHeadLog(client::RestartLog& log) : log_(log) {}
@@ -38,6 +39,9 @@ class ReadHeadLog {
   // Loads the records of earlier processes.
   void recover_heads();
   Record add_head(const Position& position, const Buffer& bytes);
+  // For a call that may still continue, but no longer locks its block. It counts as recovered for the thread's next
+  // request only.
+  void keep_stalled_head(const Position& position, RecoveredHead head);
   // Returns an empty head if none ends at `position`.
   RecoveredHead take_recovered_head(const Position& position);
   // Both discard the recovered heads that no request can continue any more.

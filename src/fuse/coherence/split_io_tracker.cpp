@@ -546,6 +546,11 @@ Task<> SplitIoTracker::erase_split_after_call(Key key, uint64_t request_id, Call
   const std::unique_ptr<Split> split = std::move(splits_.extract(key).mapped());
   if (key.is_write && split->write->is_append() && detector.has_timed_out())
     stalled_appends_[key] = {split->request_range.end, split->offset, split->write_record};
+  if (!key.is_write && detector.has_timed_out() &&
+      call.get_thread_status(key.thread_id).state != ThreadStatus::State::kSleeping) {
+    read_heads_.keep_stalled_head({key.inode, key.thread_id, key.handle, split->offset},
+                                  {split->head, split->head_record});
+  }
 }
 
 Task<Status> SplitIoTracker::close(FileHandle handle) {

@@ -107,6 +107,8 @@ class SplitIoTracker {
   auto record_page_read(InodeId inode, Range range) {
     return client::ScopeExit([this, entry = page_reads_.emplace(inode, range)] { page_reads_.erase(entry); });
   }
+  // False once its thread has sent another request for that inode.
+  bool is_latest(const InFlightRequest& in_flight_request) const;
   // Tells that the thread's last read or write of `inode` does not continue.
   void end_call(InodeId inode, uint64_t thread_id);
   // For a request that has `inode` locked exclusively. A write that still expects a part has then returned a short
@@ -171,7 +173,6 @@ class SplitIoTracker {
                                    CallContinuation call, FileWriteOptions options);
   // Returns the bytes that the thread's next request offers, or nothing if that request belongs to another call.
   Task<Result<Buffer>> wait_for_next_part(FileHandle handle, InFlightRequest& in_flight_request, CallContinuation call);
-  bool is_latest(const InFlightRequest& in_flight_request) const;
   // Consecutive appends that cannot be inspected look like one endless call. If others wait for `split`, this requests
   // the inode's lock, which the kernel grants only between two calls. If that is impossible, it fails the append in
   // time.

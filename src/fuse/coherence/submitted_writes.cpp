@@ -85,7 +85,7 @@ bool is_splice_to_file(const Transfer& transfer, const SystemCall& call) {
   return get_call_offset(transfer.thread_id, output, transfer.inode).has_value();
 }
 
-// Returns the length of `call` if `transfer` may be a part of it, and otherwise 0.
+// Returns the length of `call` from the start of `transfer` if that may be a part of it, and otherwise 0.
 uint64_t match_write(const Transfer& transfer, const Buffer& payload, const TransferCall& call) {
   const auto get_offset = [&] {
     return call.descriptor < 0 ? call.offset : get_call_offset(transfer.thread_id, call, transfer.inode);
@@ -103,7 +103,7 @@ uint64_t match_write(const Transfer& transfer, const Buffer& payload, const Tran
   const bool has_payload =
       read_thread_memory(transfer.thread_id, slice_segments(segments, skipped_length, bytes.size()), bytes.data()) &&
       payload.get_string_view().starts_with(bytes);
-  return has_payload && (call.descriptor < 0 || get_offset()) ? length : 0;
+  return has_payload && (call.descriptor < 0 || get_offset()) ? length - skipped_length : 0;
 }
 
 }  // namespace
@@ -125,6 +125,24 @@ SubmittedWrites find_submitted_writes(const Transfer& transfer, const Buffer& pa
   }
   found.is_submission_gone = found.max_append_length == 0;
   return found;
+}
+
+std::optional<bool> has_unsent_vectors(const Transfer& transfer, const Buffer& payload) {
+  const Result<SystemCall> system_call = get_system_call(transfer.thread_id);
+  if (!system_call.is_ok())
+    return system_call.get_code() == ErrorCode::kUnavailable ? std::nullopt : std::optional(false);
+  const bool waits_for_page = is_waiting_for_page(transfer.thread_id);
+  bool has_longer_write = false;
+  bool has_ended_write = false;
+  for (const TransferCall& call : list_writes(transfer.thread_id, *system_call)) {
+    if (call.has_append_flag) continue;
+    const uint64_t length = match_write(transfer, payload, call);
+    has_longer_write |= call.is_vectored && length > transfer.length;
+    has_ended_write |= length == transfer.length;
+  }
+  // Either can be the entry of an earlier call. Only the submission of a worker can have been reused already.
+  if (waits_for_page) return has_longer_write || (system_call->is_in_io_uring_worker && !has_ended_write);
+  return has_longer_write && !has_ended_write;
 }
 
 }  // namespace dcfs::fuse

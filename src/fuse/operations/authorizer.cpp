@@ -7,6 +7,8 @@
 #include "cluster/ownership.h"
 #include "cluster/team_credentials.h"
 #include "common/file_mode.h"
+#include "fuse/coherence/call_classifier.h"
+#include "fuse/procfs/permission_calls.h"
 #include "fuse/procfs/thread_inspection.h"
 
 namespace dcfs::fuse {
@@ -90,6 +92,26 @@ Task<Status> Authorizer::check_squashed_attribute(NodeId node, std::string_view 
   co_return subject.identity.check_owner(subject.inode);
 }
 
+Task<Status> Authorizer::check_permission_call(const proto::Attributes& inode, Semaphore& workers) {
+  if (!request_.is_squashed()) co_return {};
+  const Identity identity = read_identity(request_, inode);
+  // The kernel lets not even root execute a file without an execute bit.
+  const bool may_be_executed = S_ISDIR(inode.mode()) || (inode.mode() & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
+  if (identity.check_access(inode, R_OK | W_OK | (may_be_executed ? X_OK : 0)).is_ok()) co_return {};
+  const pid_t thread_id = request_.get_caller().pid;
+  const std::optional<SystemCall> system_call = co_await wait_for_system_call(thread_id, workers);
+  const std::optional<PermissionCall> call = system_call ? parse_permission_call(*system_call) : std::nullopt;
+  const Status status = call ? identity.check_access(inode, call->access) : Status();
+  if (!call || status.is_ok()) co_return {};
+  // The request can also be for a directory on the path, or come from an overlay.
+  const auto is_target = std::make_shared<bool>(false);
+  co_await state_.notifier.run_function(
+      [is_target, thread_id, call = *call, device = state_.device, inode_id = inode.inode_id()] {
+        *is_target = find_target_inode(thread_id, call, device) == inode_id;
+      });
+  co_return *is_target ? status : Status();
+}
+
 Task<Status> Authorizer::check_link_source(NodeId node) {
   if (!request_.is_squashed() || std::ifstream("/proc/sys/fs/protected_hardlinks").get() == '0') co_return {};
   DCFS_CO_ASSIGN_OR_RETURN(const Subject subject, co_await load_subject(node));
@@ -161,10 +183,6 @@ bool Authorizer::should_repeat(const Status& result) {
   trusts_kernel_ = false;
   preconditions_.Clear();
   return result.get_code() == ErrorCode::kPreconditionFailed;
-}
-
-bool may_squashed_root_search(const proto::Attributes& directory) {
-  return Identity(kSquashedId, {kSquashedId}, /*capabilities=*/0).check_access(directory, X_OK).is_ok();
 }
 
 }  // namespace dcfs::fuse

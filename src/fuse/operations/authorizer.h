@@ -22,6 +22,8 @@ class Authorizer {
   // For an inode that the kernel has not checked.
   Status check_access(const proto::Attributes& inode, int access);
   Task<Status> check_extended_attribute(NodeId node, std::string_view name, int access);
+  // For each GETATTR. It is the last request of access(2) and chdir(2), which the kernel then answers as for root.
+  Task<Status> check_permission_call(const proto::Attributes& inode, Semaphore& workers);
   Task<Status> check_link_source(NodeId node);
   Task<Status> check_removal(NodeId directory, std::string name);
   Task<Status> check_rename(DirectoryNodes::Location source, DirectoryNodes::Location target, bool is_exchange);
@@ -49,7 +51,5 @@ class Authorizer {
   bool trusts_kernel_ = !request_.is_squashed();
   proto::Preconditions preconditions_;
 };
-
-bool may_squashed_root_search(const proto::Attributes& directory);
 
 }  // namespace dcfs::fuse

@@ -295,6 +295,12 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
       file_system_.is_size_watched(transfer.inode) && transfer.get_end() > file_system_.get_known_size(transfer.inode);
   CallContinuation call = co_await begin_transfer(transfer);
   call.is_later_part = write.is_later_part();
+  if (!is_append && call.may_continue && !call.will_continue && !call.has_max_length) {
+    const auto pending_request = state_.split_io_tracker.record_pending_request(transfer.inode, transfer.thread_id);
+    call.has_max_length = co_await is_blocked_before_next_part(
+        transfer, payload.data, [&] { return !state_.split_io_tracker.is_latest(in_flight_request); },
+        inspection_workers_);
+  }
   if (call.will_continue)
     in_flight_request.set_next_bytes_reader(std::bind_front(&FileOperations::fetch_next_bytes, this, transfer));
   {

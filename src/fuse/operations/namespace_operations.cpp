@@ -62,21 +62,12 @@ Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::L
   }
   Duration timeout{};
   if (S_ISDIR(attributes.mode())) {
-    // The kernel lets root use any entry that has a timeout.
-    bool may_grant_timeout = !file_system_.squashes_root();
-    if (!may_grant_timeout && state_.directory_timeouts.find_cacheable_version(location.parent) != 0) {
-      const auto parent =
-          co_await file_system_.get_attributes(nodes_.get_inode(location.parent), RemoteWrites::kIgnored);
-      may_grant_timeout = parent.is_ok() && may_squashed_root_search(*parent) &&
-                          parent->version() == state_.directory_timeouts.find_cacheable_version(location.parent);
-    }
     lookup.required_node = state_.nested_mounts.find_protected_node(node);
     state_.nested_mounts.record_reply(lookup.thread);
     // The creation of an entry can sleep before it starts the timeout.
     const bool has_entry = nodes_.find_node(location) == node;
     node = nodes_.add_reference(node, location, lookup);
-    if (has_entry && may_grant_timeout)
-      timeout = state_.directory_timeouts.grant_entry_timeout(location, node, lookup.thread);
+    if (has_entry) timeout = state_.directory_timeouts.grant_entry_timeout(location, node, lookup.thread);
   } else {
     state_.file_locations.set_inode(location, node);
   }
@@ -213,6 +204,8 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
     if (auto removed = state_.ownerships.find_as_removed(node)) result = *std::move(removed);
   }
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await Authorizer(file_system_, state_, request).check_permission_call(attributes, inspection_workers_));
   // A larger size that is announced during the request may be that of writes that were lost before it began.
   const uint64_t confirmed_size = attributes.size();
   if (S_ISDIR(attributes.mode())) co_await timeouts.wait_for_outdated_entries(node, attributes);
@@ -300,8 +293,6 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
                                      : file_system_.set_attributes(authorized, make_caller(request, state_)));
   } while (authorizer.should_repeat(result.get_status()));
   DCFS_CO_RETURN_IF_ERROR(result);
-  if (file_system_.squashes_root() && S_ISDIR(result->mode()) && !may_squashed_root_search(*result))
-    co_await state_.directory_timeouts.wait_for_outdated_entries(node, *result);
   co_await reply_with_changed_attributes(request, node, *std::move(result));
   co_return {};
 }

@@ -56,6 +56,9 @@ constexpr auto kDaemonOptions = std::to_array<DaemonOption>({
     // It makes a crash end the mount, and is off because every open descriptor then fails. Turn it on if another
     // program unmounts and mounts again after a crash (journal/mount-takeover.md).
     {"norestart", &KernelOptions::disables_restart},
+    // It speeds up path walks, and is off because a directory can then be outdated for 50 ms after a freeze or a
+    // suspend. Turn it on if neither happens to the mount (journal/bugs/frozen-mount-shows-old-mode.md).
+    {"cache_directories", &KernelOptions::caches_directory_attributes},
 });
 // Reads never update the access time, so those options make no difference.
 constexpr auto kIgnoredOptions = std::to_array<std::string_view>(

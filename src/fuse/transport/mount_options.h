@@ -20,6 +20,7 @@ struct KernelOptions {
   bool forces_sync_device = false;
   std::optional<Duration> io_timeout_extension = {};  // Overrides that of the configuration.
   bool disables_restart = false;
+  bool caches_directory_attributes = false;
   std::string subdirectory = "/";  // The directory of the file system that becomes the root of the mount.
 };
 

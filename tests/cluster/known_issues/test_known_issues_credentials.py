@@ -11,7 +11,6 @@ from pathlib import Path
 from harness import MIB, import_package, wait_until
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import open_descriptor
-from teams import mount_as_team
 from test_metadata_recovery import back_up, start_servers
 
 
@@ -52,15 +51,6 @@ def test_a_restore_does_not_undo_an_eviction(cluster):
     time.sleep(5)
     with expect_known_failure():
         assert not os.path.exists(mount / "file")
-
-
-@mark_known_issue("the kernel answers access(2) with the capabilities of root")
-def test_access_gives_squashed_root_the_answer_of_nobody(cluster):
-    cluster.run_client_command("volume create", "own")
-    (cluster.mount() / "own/file").touch(0o600)
-    mount, _ = mount_as_team(cluster, "team", "--volume", "own:rw", "--squash-root")
-    with expect_known_failure():
-        assert not os.access(mount / "own/file", os.R_OK)
 
 
 @mark_known_issue("each load of a page needs a lease for stores while the file is open for writing")

@@ -98,10 +98,12 @@ def test_an_asynchronous_write_that_is_refused_does_not_extend_the_file(prepare_
             assert os.fstat(descriptor).st_size == max(result, 0)
 
 
+@requires_root
 @requires_x86_64
-@mark_known_issue("an asynchronous write of over 256 vectors tears a block if it stalls for 2 s", is_race=True)
-def test_a_stalled_asynchronous_write_of_small_vectors_tears_no_block(cluster, mounts):
-    first, second = mounts
+@mark_known_issue("an untraced write of over 256 vectors tears a block if it stalls for 2 s", is_race=True)
+def test_a_stalled_untraced_write_of_small_vectors_tears_no_block(cluster):
+    cluster.drop_mount_capabilities("sys_ptrace")
+    first, second = cluster.mount(), cluster.mount()
     (first / "file").write_bytes(b"o" * FILE_SIZE)
     buffer = StallingBuffer(cluster, "tiny")
     with ThreadPoolExecutor() as pool, open_descriptor(first / "file", os.O_WRONLY) as descriptor:

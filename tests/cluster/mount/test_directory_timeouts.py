@@ -18,7 +18,12 @@ from test_mount_upgrade import upgrade_mount
 from test_supervisor import list_supervisors
 from version_history import VersionHistory
 
-pytestmark = requires_root
+pytestmark = [
+    requires_root,
+    pytest.mark.parametrize(
+        "common_mount_options", [(), ("cache_directories",)], ids=["entries", "all"], indirect=True
+    ),
+]
 
 
 @pytest.fixture(autouse=True)
@@ -180,7 +185,7 @@ def test_exactly_one_mount_moves_each_cached_directory(mounts):
     assert list(map(sum, zip(*results, strict=True))) == [1] * 40
 
 
-def test_a_repeated_path_walk_sends_few_requests_for_its_directories(cluster):
+def test_a_repeated_path_walk_sends_few_requests_for_its_directories(cluster, common_mount_options):
     mount = cluster.mount()
     path = mount / "a/b/c/d/e/f/g/file"
     path.parent.mkdir(parents=True)
@@ -195,4 +200,5 @@ def test_a_repeated_path_walk_sends_few_requests_for_its_directories(cluster):
         path.stat()
         return count_replies() - initial_count
 
-    assert statistics.median(count_replies_to_stat() for _ in range(200)) == 2
+    expected_count = 2 if common_mount_options else 2 + 8  # One more for the attributes of each directory.
+    assert statistics.median(count_replies_to_stat() for _ in range(200)) == expected_count

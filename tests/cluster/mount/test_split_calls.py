@@ -12,9 +12,11 @@ import platform
 import resource
 import signal
 import time
+from pathlib import Path
 
 import pytest
-from harness import MIB, kill_processes
+from harness import MIB, kill_processes, wait_until
+from io_uring import Ring
 from system_calls import (
     BLOCK_SIZE,
     LIBC,
@@ -366,6 +368,66 @@ def test_an_asynchronous_append_that_stalls_for_seconds_fails_instead_of_interle
             os.write(second, b"x")
         assert call.result() < buffer.size
     assert (mounts[1] / "log").read_bytes().endswith(b"nx")
+
+
+def write_through_io_submit(descriptor, buffer):
+    return transfer_asynchronously(descriptor, True, buffer.mapping, OFFSET, segment_size=20)
+
+
+def write_through_reused_entry(descriptor, buffer):
+    ring = Ring(1)
+    ring.submit_vectored_write(descriptor, buffer.segments, OFFSET)
+    ring.erase_entries()
+    return ring.wait_for_result()
+
+
+@requires_root
+@requires_x86_64
+@pytest.mark.parametrize(
+    ("write", "flags"),
+    [(write_through_io_submit, 0), (write_through_io_submit, os.O_DIRECT), (write_through_reused_entry, os.O_DIRECT)],
+)
+def test_a_stalled_asynchronous_write_of_small_vectors_tears_no_block(cluster, paths, write, flags):
+    buffer = StallingBuffer(cluster, "tiny")
+    with concurrent.futures.ThreadPoolExecutor() as pool, open_descriptor(paths[0], os.O_WRONLY | flags) as descriptor:
+        with buffer.stall(write, descriptor, buffer) as call:
+            time.sleep(3)
+            read = pool.submit(read_blocks, paths[1])
+            concurrent.futures.wait([read], timeout=2)
+        assert find_torn_block(read.result()) is None
+        assert call.result() == buffer.size
+    assert read_blocks(paths[1]) == (b"n" * (OFFSET + buffer.size)).ljust(FILE_SIZE, b"o")
+
+
+@requires_root
+@requires_x86_64
+def test_a_killed_asynchronous_write_of_small_vectors_tears_no_block(cluster, paths):
+    buffer = StallingBuffer(cluster, "tiny")
+    with open_descriptor(paths[0], os.O_WRONLY | os.O_DIRECT) as descriptor:
+        writer = multiprocessing.get_context("fork").Process(target=write_through_io_submit, args=[descriptor, buffer])
+        buffer.daemon.send_signal(signal.SIGSTOP)
+        writer.start()
+        wait_until(lambda: "folio" in Path(f"/proc/{writer.pid}/wchan").read_text())
+        time.sleep(2 * STALL_DURATION)
+        writer.kill()
+        time.sleep(STALL_DURATION)
+        buffer.daemon.send_signal(signal.SIGCONT)
+        writer.join()
+    assert find_torn_block(read_blocks(paths[1])) is None
+
+
+@requires_x86_64
+def test_a_stalled_asynchronous_read_of_small_vectors_returns_no_torn_block(cluster, paths):
+    buffer = StallingBuffer(cluster, "tiny")
+    with (
+        open_descriptor(paths[0], os.O_RDONLY | os.O_DIRECT) as descriptor,
+        buffer.stall(
+            lambda: transfer_asynchronously(descriptor, False, buffer.mapping, OFFSET, segment_size=20)
+        ) as call,
+        open_descriptor(paths[1], os.O_WRONLY) as writer,
+    ):
+        os.write(writer, b"x" * FILE_SIZE)
+    assert call.result() == -errno.EIO or find_torn_block(b"o" * OFFSET + buffer.mapping[:]) is None
 
 
 def test_a_mapping_by_another_thread_blocks_no_unaligned_write(paths):

@@ -1,6 +1,7 @@
 """Squashed root has the rights of user 65534, and the servers protect root's files."""
 
 import errno
+import itertools
 import os
 import stat
 import threading
@@ -8,7 +9,7 @@ import time
 
 import pytest
 from harness import run_command, run_dcfs, wait_until
-from system_calls import LIBC, expect_errno, run_in_child, switch_user
+from system_calls import LIBC, expect_errno, open_descriptor, run_in_child, switch_user
 from teams import mount_as_team
 
 NOBODY = 65534
@@ -118,6 +119,55 @@ def test_the_walks_of_a_user_do_not_open_its_directory_to_root(cluster, volume, 
         (volume / "home").chmod(initial_mode)
         with expect_errno(errno.EACCES):
             run_as_user(USER, USER, read_after_owner)
+
+
+def test_access_and_chdir_give_squashed_root_the_answers_of_nobody(cluster, volume):
+    for mode in (0o600, 0o644, 0o666, 0o700, 0o711, 0o755, 0o777):
+        (volume / f"directory-{mode:o}").mkdir()
+        create_file(volume / f"directory-{mode:o}/file", 0o666)
+        (volume / f"directory-{mode:o}").chmod(mode)
+        create_file(volume / f"file-{mode:o}", mode)
+        (volume / f"link-{mode:o}").symlink_to(f"file-{mode:o}")
+    names = [str(path.relative_to(volume)) for path in (volume, *volume.rglob("*"))]
+    root = mount_squashed(cluster)[0] / "own"
+
+    def list_answers():
+        answers = {}
+        with open_descriptor(root, os.O_RDONLY) as directory:
+            for name, access in itertools.product(names, (os.F_OK, os.R_OK, os.W_OK, os.X_OK)):
+                os.fchdir(directory)
+                answers[name, access] = [
+                    os.access(root / name, access),
+                    os.access(name, access, effective_ids=True),
+                    os.access(name, access, dir_fd=directory, follow_symlinks=False),
+                    LIBC.chdir(name.encode()),
+                ]
+        return answers
+
+    assert run_in_child(list_answers) == run_as_user(NOBODY, NOBODY, list_answers)
+
+
+@pytest.mark.parametrize("common_mount_options", [(), ("cache_directories",)], indirect=True)
+def test_root_cannot_follow_a_directory_into_a_private_one(cluster, volume):
+    (volume / "private").mkdir(0o700)
+    (volume / "data").mkdir()
+    create_file(volume / "data/file", 0o644)
+    for name in ("private", "data"):
+        os.chown(volume / name, USER, USER)
+    root = mount_squashed(cluster)[0] / "own"
+
+    def stat_after_move():
+        os.seteuid(USER)
+        for _ in range(200):
+            (root / "data/file").stat()
+        (root / "data").rename(root / "private/data")
+        os.seteuid(0)
+        (root / "private/data/file").stat()
+
+    for _ in range(5):
+        with expect_errno(errno.EACCES):
+            run_in_child(stat_after_move)
+        run_as_user(USER, USER, lambda: (root / "private/data").rename(root / "data"))
 
 
 def test_a_nested_mount_follows_its_directory_below_a_private_one(private_mount_namespace, cluster, volume):

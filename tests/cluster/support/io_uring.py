@@ -9,8 +9,12 @@ from system_calls import LIBC
 
 IO_URING_SETUP, IO_URING_ENTER = 425, 426
 IORING_OFF_SQES = 0x10000000
-IORING_OP_NOP, IORING_OP_WRITE = 0, 23
+IORING_OP_NOP, IORING_OP_WRITEV, IORING_OP_WRITE = 0, 2, 23
 IORING_ENTER_GETEVENTS = 1
+
+
+def get_address(buffer):
+    return ctypes.addressof(ctypes.c_char.from_buffer(buffer))
 
 
 class Ring:
@@ -27,8 +31,14 @@ class Ring:
 
     def submit_write(self, descriptor, buffer, offset, flags=0):
         """`buffer` must exist until wait_for_result() returns."""
-        index, address = self.submitted_count % self.entry_count, ctypes.addressof(ctypes.c_char.from_buffer(buffer))
-        entry = (IORING_OP_WRITE, descriptor, offset, address, len(buffer), flags)
+        self.submit_entry(IORING_OP_WRITE, descriptor, offset, get_address(buffer), len(buffer), flags)
+
+    def submit_vectored_write(self, descriptor, segments, offset):
+        self.vectors = bytearray(b"".join(struct.pack("QQ", get_address(part), len(part)) for part in segments))
+        self.submit_entry(IORING_OP_WRITEV, descriptor, offset, get_address(self.vectors), len(segments), 0)
+
+    def submit_entry(self, *entry):
+        index = self.submitted_count % self.entry_count
         struct.pack_into("B3xiqQII32x", self.entries, 64 * index, *entry)
         struct.pack_into("I", self.queues, self.sq_array + 4 * index, index)
         self.submitted_count += 1
