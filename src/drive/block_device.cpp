@@ -67,8 +67,9 @@ class FileDevice final : public BlockDevice {
 
   uint64_t get_size() const override { return size_; }
   bool is_dedicated() const override { return is_dedicated_; }
+  bool is_short_file() const override { return size_ < create_size_; }
   bool has_allocation_failed() const override { return has_allocation_failed_; }
-  Status restore_size() override { return size_ < create_size_ ? set_file_size(create_size_) : Status(); }
+  Status restore_size() override { return is_short_file() ? set_file_size(create_size_) : Status(); }
 
   Task<Status> read(uint64_t offset, Buffer destination) override {
     return transfer(FileOperation::Kind::kRead, offset, {std::move(destination)});

@@ -34,6 +34,8 @@ class BlockDevice {
   // True for a file as open_block_device() creates it, in which unknown contents are damage. In anything else they may
   // be another program's data: device names change, and replacement drives are not always new.
   virtual bool is_dedicated() const { return true; }
+  // True for a regular file that is shorter than the `create_size` of open_block_device().
+  virtual bool is_short_file() const { return false; }
   // True for a file that should be allocated in full and is not, so that a write can lack space.
   virtual bool has_allocation_failed() const { return false; }
   // Extends a regular file that is shorter than the `create_size` of open_block_device(), as after a truncation.

@@ -1,6 +1,7 @@
 #include "drive/extent.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/check.h"
 
@@ -46,6 +47,29 @@ ExtentList fill_gaps(const ExtentList& extents, uint64_t max_gap_block_count) {
     }
   }
   return spans;
+}
+
+ExtentList cover_extents(ExtentList extents, size_t max_count) {
+  std::ranges::sort(extents, {}, &Extent::first_block);
+  while (extents.size() > 1) {
+    const auto get_gap = [&](size_t index) {
+      return static_cast<int64_t>(extents[index].first_block - extents[index - 1].get_end_block());
+    };
+    const size_t index = std::ranges::min(std::views::iota(size_t{1}, extents.size()), {}, get_gap);
+    if (get_gap(index) > 0 && extents.size() <= max_count) break;
+    Extent& previous = extents[index - 1];
+    previous.block_count = std::max(previous.block_count, extents[index].get_end_block() - previous.first_block);
+    extents.erase(extents.begin() + static_cast<ptrdiff_t>(index));
+  }
+  return extents;
+}
+
+bool have_common_block(const ExtentList& left, const ExtentList& right) {
+  return std::ranges::any_of(left, [&](const Extent& extent) {
+    return std::ranges::any_of(right, [&](const Extent& other) {
+      return extent.first_block < other.get_end_block() && other.first_block < extent.get_end_block();
+    });
+  });
 }
 
 }  // namespace dcfs::drive

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 
@@ -35,5 +36,8 @@ ExtentList slice_extents(const ExtentList& extents, uint64_t block_index, uint64
 void append_extents(ExtentList& extents, const ExtentList& suffix);
 // Joins the extents that follow each other within `max_gap_block_count` blocks, by including the gaps.
 ExtentList fill_gaps(const ExtentList& extents, uint64_t max_gap_block_count);
+// Returns at most `max_count` ascending extents that cover `extents`, by including the smallest gaps.
+ExtentList cover_extents(ExtentList extents, std::size_t max_count);
+bool have_common_block(const ExtentList& left, const ExtentList& right);
 
 }  // namespace dcfs::drive

@@ -164,6 +164,11 @@ void Journal::set_commit_marks(std::vector<CommitMark> marks) {
   batch_committed_.notify_all();
 }
 
+void Journal::add_suspect_extents(const ExtentList& extents) {
+  superblock_writer_.add_suspect_extents(extents);
+  batch_committed_.notify_all();
+}
+
 void Journal::set_scrub_progress(const ScrubProgress& progress) {
   superblock_writer_.set_scrub_progress(progress);
   batch_committed_.notify_all();
@@ -204,9 +209,12 @@ Task<Status> Journal::commit_batch() {
   DCFS_CO_RETURN_IF_ERROR(co_await reclaim_space(blocks.size() + ring_.get_max_batch_size()));
   // The data of a piece is durable before its record can be.
   if (has_put_record(blocks)) DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
-  // So is the generation of the manager that placed it.
-  if (superblock_writer_.get_durable_generation_marks().manager_first_term != get_generation_marks().manager_first_term)
+  // So is the generation of the manager that placed it. Blocks are durably suspect before a record frees them.
+  if (superblock_writer_.get_durable_generation_marks().manager_first_term !=
+          get_generation_marks().manager_first_term ||
+      !superblock_writer_.are_suspect_extents_durable()) {
     DCFS_CO_RETURN_IF_ERROR(co_await superblock_writer_.update_bounds(ring_.get_bounds()));
+  }
   co_return co_await ring_.append_batch(std::move(blocks), [this](const JournalRecord& record, uint32_t position) {
     allocator_.release(index_.apply_record(record, position));
     uncommitted_weight_ -= get_record_weight(record);

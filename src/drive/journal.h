@@ -50,6 +50,9 @@ class Journal {
   void set_generation_marks(const GenerationMarks& marks);
   Task<Status> wait_for_generation_marks();
   void set_commit_marks(std::vector<CommitMark> marks);
+  const ExtentList& get_suspect_extents() const { return superblock_writer_.get_suspect_extents(); }
+  // They are durable before any record that is appended later.
+  void add_suspect_extents(const ExtentList& extents);
 
  private:
   Task<> run_commit_loop();

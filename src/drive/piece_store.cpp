@@ -167,6 +167,8 @@ class JournaledPieceStore final : public PieceStore {
   ExtentList list_extents(const PieceKey& key) const override {
     return index_.find_location(key).value_or(PieceLocation()).extents;
   }
+  void mark_blocks_suspect(const PieceKey& key) override { journal_->add_suspect_extents(list_extents(key)); }
+  const ExtentList& get_suspect_extents() const override { return journal_->get_suspect_extents(); }
   std::vector<SlotKey> list_slots() const override { return index_.list_slots(); }
   std::vector<PieceEntry> list_pieces(SlotKey slot) const override { return index_.list_pieces(slot); }
   std::vector<PieceEntry> list_unsorted_pieces(SlotKey slot) const override {

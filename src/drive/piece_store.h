@@ -62,6 +62,11 @@ class PieceStore {
   virtual std::optional<StripeLayout> find_piece(const PieceKey& key) const = 0;
   // Returns the device blocks of a piece, or none if there is no such piece.
   virtual drive::ExtentList list_extents(const PieceKey& key) const = 0;
+  // Records that a piece is corrupt, because a device may not remap a bad block when it is written again. Its blocks
+  // are suspect from then on, also after the drive is opened again.
+  virtual void mark_blocks_suspect(const PieceKey& key) = 0;
+  // Returns extents that cover the suspect blocks.
+  virtual const drive::ExtentList& get_suspect_extents() const = 0;
   // Returns the slots that hold pieces, in ascending order.
   virtual std::vector<SlotKey> list_slots() const = 0;
   // Returns the pieces of `slot` in ascending order of stripe id.

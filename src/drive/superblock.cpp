@@ -16,7 +16,10 @@ constexpr size_t kMaxClusterIdSize = 255;
 constexpr size_t kScrubProgressOffset = 336;  // Beyond the longest cluster id.
 constexpr size_t kBlockCountOffset = 32;
 constexpr size_t kGenerationMarksOffset = 360;
+constexpr size_t kSuspectExtentsOffset = 512;
+constexpr size_t kExtentFieldSize = 5;
 constexpr size_t kCommitMarksOffset = 1024;
+constexpr size_t kMaxSuspectExtentCount = (kCommitMarksOffset - kSuspectExtentsOffset) / (2 * kExtentFieldSize);
 constexpr size_t kCommitMarkSize = 24;
 static_assert(kCommitMarksOffset + kMaxCommitMarkCount * kCommitMarkSize == kBlockSize);
 constexpr uint64_t kMinBlockCount = 2 * kMiB / kBlockSize;
@@ -66,6 +69,11 @@ Buffer encode_superblock(const Superblock& superblock) {
   marks_writer.write_integer(superblock.generation_marks.max_id_floor, 8);
   marks_writer.write_integer(superblock.generation_marks.cluster_level, 4);
   marks_writer.write_integer(superblock.generation_marks.min_client_level, 4);
+  ByteWriter extents_writer(block.get_span().subspan(kSuspectExtentsOffset));
+  for (const Extent& extent : superblock.suspect_extents) {
+    extents_writer.write_integer(extent.first_block, kExtentFieldSize);
+    extents_writer.write_integer(extent.block_count, kExtentFieldSize);
+  }
   ByteWriter commit_marks_writer(block.get_span().subspan(kCommitMarksOffset));
   for (const CommitMark& mark : superblock.commit_marks) {
     for (const uint64_t value : {mark.replica_id, mark.term, mark.index}) commit_marks_writer.write_integer(value, 8);
@@ -116,6 +124,12 @@ Result<Superblock> decode_superblock(const Buffer& block) {
   superblock.generation_marks.max_id_floor = marks_reader.read_integer(8);
   superblock.generation_marks.cluster_level = marks_reader.read_integer(4);
   superblock.generation_marks.min_client_level = marks_reader.read_integer(4);
+  ByteReader extents_reader(block.get_span().subspan(kSuspectExtentsOffset));
+  while (superblock.suspect_extents.size() < kMaxSuspectExtentCount) {
+    const Extent extent{extents_reader.read_integer(kExtentFieldSize), extents_reader.read_integer(kExtentFieldSize)};
+    if (extent.block_count == 0) break;
+    superblock.suspect_extents.push_back(extent);
+  }
   ByteReader commit_marks_reader(block.get_span().subspan(kCommitMarksOffset));
   while (superblock.commit_marks.size() < kMaxCommitMarkCount) {
     const CommitMark mark{commit_marks_reader.read_integer(8), commit_marks_reader.read_integer(8),
@@ -235,6 +249,11 @@ Task<Result<Superblock>> load_superblock(ScheduledDevice& device) {
 
 Task<Status> check_for_foreign_data(ScheduledDevice& device, uint64_t format_id, uint64_t drive_block_count) {
   if (device.is_dedicated()) co_return Status();
+  if (device.is_short_file()) {
+    const Result<Superblock> first = co_await read_copy(device, 0);
+    if (first.is_ok() && first->geometry.block_count > device.get_block_count())
+      co_return co_await check_for_foreign_signature(device);
+  }
   const uint64_t block_count =
       std::min({device.get_block_count(), 1 + get_journal_block_count(drive_block_count), kForeignCheckBlockCount});
   for (uint64_t index = 0; index < block_count; ++index) {
@@ -293,11 +312,17 @@ Task<Status> SuperblockWriter::verify_copies() {
   co_return device_.record_status(co_await compare_copies());
 }
 
+void SuperblockWriter::add_suspect_extents(const ExtentList& extents) {
+  suspect_extents_.insert(suspect_extents_.end(), extents.begin(), extents.end());
+  suspect_extents_ = cover_extents(std::move(suspect_extents_), kMaxSuspectExtentCount);
+}
+
 Task<Status> SuperblockWriter::write_next_copy(JournalBounds bounds) {
   superblock_.journal_bounds = bounds;
   superblock_.scrub_progress = scrub_progress_;
   superblock_.generation_marks = generation_marks_;
   superblock_.commit_marks = commit_marks_;
+  superblock_.suspect_extents = suspect_extents_;
   const size_t copy_index = ++superblock_.generation % kSuperblockCopyCount;
   const Buffer block = encode_superblock(superblock_);
   const Extent extent{superblock_.geometry.get_superblock_index(copy_index), 1};
@@ -305,6 +330,7 @@ Task<Status> SuperblockWriter::write_next_copy(JournalBounds bounds) {
   DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
   copies_[copy_index] = {block, bounds.tail.sequence};
   durable_generation_marks_ = superblock_.generation_marks;
+  durable_suspect_extents_ = superblock_.suspect_extents;
   co_return Status();
 }
 

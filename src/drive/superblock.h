@@ -41,13 +41,14 @@ struct Superblock {
   ScrubProgress scrub_progress;
   GenerationMarks generation_marks;
   std::vector<CommitMark> commit_marks;
+  ExtentList suspect_extents;  // They cover the blocks that have held a corrupt piece.
 };
 
 // Returns the newest valid copy, or an error of PieceStore::read_identity.
 Task<Result<Superblock>> load_superblock(ScheduledDevice& device);
 // Returns kAlreadyExists if a device that is not dedicated starts with blocks that dcfs cannot have written. Another
 // program may leave either superblock copy alone. `format_id` is 0 if it is unknown. `drive_block_count` is the size at
-// its format.
+// its format. A short file that still starts with a superblock was truncated, so its other damage is not foreign data.
 Task<Status> check_for_foreign_data(ScheduledDevice& device, uint64_t format_id, uint64_t drive_block_count);
 // Returns the superblock of an empty drive of `block_count` blocks.
 Result<Superblock> create_superblock(DriveIdentity identity, uint64_t block_count);
@@ -74,10 +75,14 @@ class SuperblockWriter {
   void set_commit_marks(std::vector<CommitMark> marks) { commit_marks_ = std::move(marks); }
   void set_scrub_progress(const ScrubProgress& progress) { scrub_progress_ = progress; }
   const ScrubProgress& get_scrub_progress() const { return scrub_progress_; }
+  void add_suspect_extents(const ExtentList& extents);
+  const ExtentList& get_suspect_extents() const { return suspect_extents_; }
+  bool are_suspect_extents_durable() const { return durable_suspect_extents_ == suspect_extents_; }
   // True if the newer copy has `bounds` and the values above.
   bool is_current(const JournalBounds& bounds) const {
     return superblock_.journal_bounds == bounds && superblock_.scrub_progress == scrub_progress_ &&
-           superblock_.generation_marks == generation_marks_ && superblock_.commit_marks == commit_marks_;
+           superblock_.generation_marks == generation_marks_ && superblock_.commit_marks == commit_marks_ &&
+           superblock_.suspect_extents == suspect_extents_;
   }
   const GenerationMarks& get_durable_generation_marks() const { return durable_generation_marks_; }
 
@@ -100,6 +105,8 @@ class SuperblockWriter {
   GenerationMarks generation_marks_ = superblock_.generation_marks;
   GenerationMarks durable_generation_marks_ = superblock_.generation_marks;
   std::vector<CommitMark> commit_marks_ = superblock_.commit_marks;
+  ExtentList suspect_extents_ = superblock_.suspect_extents;
+  ExtentList durable_suspect_extents_ = superblock_.suspect_extents;
   std::array<Copy, kSuperblockCopyCount> copies_;
   Semaphore mutex_{1};
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/log.h"
-#include "drive/extent_interval.h"
 
 namespace dcfs::storage {
 
@@ -15,9 +14,6 @@ class LocalDrive::Mutation {
     for (const PieceKey& key : keys) {
       drive_.mutation_numbers_.emplace(key, drive_.mutation_count_);
       old_layouts_.emplace_back(key, drive_.store_->find_piece(key));
-      if (!drive_.usage_->is_damaged(key)) continue;
-      for (const drive::Extent& extent : drive_.store_->list_extents(key))
-        drive_.suspect_blocks_ += to_interval(extent);
     }
   }
   Mutation(const Mutation&) = delete;
@@ -95,7 +91,7 @@ Task<Status> LocalDrive::write_piece(PieceKey key, StripeLayout layout, StoredRa
   auto mutation = std::make_unique<Mutation>(*this, std::vector{key});
   const bool is_suspect = is_unverified_ || usage_->get_corruption().has_failed_read_back ||
                           (usage_->is_damaged(key) && store_->find_piece(key));
-  Task<Status> commit = is_suspect || !suspect_blocks_.empty()
+  Task<Status> commit = is_suspect || !store_->get_suspect_extents().empty()
                             ? commit_and_read_back(*mutation, key, piece, is_suspect, origin)
                             : store_->wait_for_commit();
   DCFS_CO_RETURN_IF_ERROR(co_await store_->stage_piece(key, layout, std::move(piece), origin));
@@ -105,10 +101,7 @@ Task<Status> LocalDrive::write_piece(PieceKey key, StripeLayout layout, StoredRa
 Task<Status> LocalDrive::commit_and_read_back(Mutation& mutation, PieceKey key, StoredRange piece, bool is_suspect,
                                               IoOrigin origin) {
   DCFS_CO_RETURN_IF_ERROR(co_await store_->wait_for_commit());
-  const auto has_suspect_block = [&](const drive::Extent& extent) {
-    return boost::icl::intersects(suspect_blocks_, to_interval(extent));
-  };
-  if (!is_suspect && std::ranges::none_of(store_->list_extents(key), has_suspect_block)) co_return Status();
+  if (!is_suspect && !have_common_block(store_->list_extents(key), store_->get_suspect_extents())) co_return Status();
   const Result<StoredRange> stored = co_await store_->read_piece(key, 0, piece.data.size(), origin);
   const bool is_intact = stored.is_ok() && stored->checksums == piece.checksums &&
                          stored->data.get_string_view() == piece.data.get_string_view();
@@ -116,6 +109,7 @@ Task<Status> LocalDrive::commit_and_read_back(Mutation& mutation, PieceKey key, 
   usage_->get_corruption().has_last_read_back_failed = !is_intact;
   if (is_intact) co_return Status();
   mutation.mark_damaged();
+  store_->mark_blocks_suspect(key);
   if (!std::exchange(usage_->get_corruption().has_failed_read_back, true)) {
     DCFS_LOG_WARNING("a drive cannot read back the piece of stripe {} that it has just written: {}", key.stripe,
                      stored.is_ok() ? "its bytes differ" : stored.get_status().to_string());

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/icl/interval_set.hpp>
 #include <map>
 #include <memory>
 
@@ -66,8 +65,6 @@ class LocalDrive {
   uint64_t mutation_count_ = 0;
   // It has served before, and may have been unable to read its writes then. So its first write is read back.
   bool is_unverified_ = false;
-  // Those that corrupt pieces had. A drive may not remap a bad block when it is written again.
-  boost::icl::interval_set<uint64_t> suspect_blocks_;
   Condition mutation_ended_;
   TaskScope scope_;
 };

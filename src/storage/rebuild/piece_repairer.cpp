@@ -66,6 +66,7 @@ void PieceRepairer::record_damage(DriveId id, LocalDrive& drive, const PieceKey&
   DCFS_LOG_WARNING("{} has a corrupt piece of stripe {}: {}", describe_drive(cluster_.get_map(), id), key.stripe,
                    error.to_string());
   drive.get_usage().set_damaged(key, true);
+  drive.get_store().mark_blocks_suspect(key);
   CorruptionState& corruption = drive.get_usage().get_corruption();
   ++corruption.corrupt_piece_count;
   corruption.scrub_state = proto::DriveReport::REQUESTED;

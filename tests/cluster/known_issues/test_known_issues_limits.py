@@ -4,7 +4,6 @@ import os
 import signal
 import subprocess
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -84,26 +83,3 @@ def test_a_killed_process_with_a_dirty_page_exits_in_an_outage(cluster):
             cluster.signal_server(server_id, signal.SIGCONT)
     with expect_known_failure():
         assert has_exited
-
-
-@mark_known_issue("a drive file that is truncated during writes is taken for foreign data", is_race=True)
-def test_a_drive_file_that_is_truncated_during_writes_returns(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create(servers=6, drive_size="128MiB")
-    is_stopped = threading.Event()
-
-    def write_files(client):
-        while not is_stopped.is_set():
-            client.write_file("/file", make_data(256 * KIB, seed=1))
-
-    with import_package().Client(cluster.config) as client, ThreadPoolExecutor() as pool:
-        writer = pool.submit(write_files, client)
-        time.sleep(2)
-        os.truncate(cluster.get_servers()[0]["drives"][0], 0)
-        time.sleep(3)
-        is_stopped.set()
-        writer.result()
-    time.sleep(12)
-    states = [drive["state"] for drive in cluster.get_status()["servers"][0]["drives"]]
-    with expect_known_failure():
-        assert "up" in states

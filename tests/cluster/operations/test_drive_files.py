@@ -4,10 +4,14 @@ import contextlib
 import os
 import shutil
 import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import DCFS, MIB, make_data, run_command, wait_until
+from harness import DCFS, KIB, MIB, import_package, make_data, run_command, wait_until
+from test_block_devices import get_log
 
 DRIVE_SIZE = 64 * MIB
 
@@ -64,6 +68,48 @@ def test_new_and_existing_drive_files_are_allocated(cluster):
         cluster.wait_until_healthy()
         cluster.run_client_command("fsck")
         assert (cluster.mount() / "file").read_bytes() == data
+
+
+def wait_for_reformat(cluster, drive):
+    wait_until(lambda: "was reformatted" in get_log(cluster, 0))
+    wait_for_drive_states(cluster, ["up"])
+    assert drive.stat().st_size == DRIVE_SIZE
+
+
+def test_a_drive_file_that_is_truncated_during_writes_returns(cluster):
+    drive = Path(cluster.get_servers()[0]["drives"][0])
+    is_stopped = threading.Event()
+
+    def write_files(client):
+        while not is_stopped.is_set():
+            client.write_file("/file", make_data(256 * KIB, seed=1))
+
+    with import_package().Client(cluster.config) as client, ThreadPoolExecutor() as pool:
+        writer = pool.submit(write_files, client)
+        try:
+            time.sleep(2)
+            os.truncate(drive, 0)
+            wait_for_reformat(cluster, drive)
+        finally:
+            is_stopped.set()
+        writer.result()
+
+
+def test_a_truncated_drive_file_with_a_damaged_journal_block_returns(cluster):
+    drive = Path(cluster.get_servers()[0]["drives"][0])
+    with open(drive, "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), make_data(4 * KIB, seed=1), 100 * 4 * KIB)
+        file.truncate(DRIVE_SIZE // 2)
+    wait_for_reformat(cluster, drive)
+
+
+def test_a_shorter_file_with_other_data_in_place_of_a_drive_is_kept(cluster):
+    drive = Path(cluster.get_servers()[0]["drives"][0])
+    data = make_data(DRIVE_SIZE // 4, seed=1)
+    drive.with_name("other").write_bytes(data)
+    drive.with_name("other").replace(drive)
+    wait_until(lambda: "cannot be reformatted" in get_log(cluster, 0))
+    assert drive.read_bytes() == data
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts a tmpfs")

@@ -1,6 +1,5 @@
 // Damage on a drive is found, reported and repaired while the redundancy to do so exists.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "admin/file_system_check.h"
 #include "drive/superblock.h"
@@ -192,7 +191,6 @@ TEST_F(LatentDamageTest, ABadRangeThatIsNotRemappedLeavesNoNewPieceCorrupt) {
   EXPECT_EQ(run_fsck().corrupt_piece_count, 0);
 }
 
-// Expected to fail: only the server's memory has the bad blocks.
 TEST_F(LatentDamageTest, ABadRangeLeavesNoNewPieceCorruptAfterARestart) {
   write_files(12, 8 * kMiB);
   const drive::Extent area = drive::create_superblock({"", 0, 1}, kDriveSize / kBlockSize)->geometry.get_data_area();
@@ -209,8 +207,7 @@ TEST_F(LatentDamageTest, ABadRangeLeavesNoNewPieceCorruptAfterARestart) {
   ASSERT_TRUE(cluster.wait_until_healthy());
   write_files(12, 8 * kMiB);
   ASSERT_TRUE(cluster.wait_until_healthy());
-  const uint64_t corrupt_piece_count = run_fsck().corrupt_piece_count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(corrupt_piece_count, 0), "corrupt_piece_count");
+  EXPECT_EQ(run_fsck().corrupt_piece_count, 0);
 }
 
 TEST_F(LatentDamageTest, JournalsThatAreDamagedWhileAllServersAreOffLoseNothing) {
