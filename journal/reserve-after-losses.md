@@ -6,6 +6,9 @@ It can pass only if the first two losses lower the budget from what ten servers 
 as soon as two servers are `out`. That breaks the promise that reads and writes continue with two failure domains down, and it is [the bug that one lost rack stopped all writes](bugs/lost-rack-stops-writes.md).
 Nor would it protect such a cluster, whose stored data already exceeds the eight servers. Reserving four servers from the start only moves the conflict to the third and fourth losses.
 
+Lowering the budget only for a cluster that is below 75% at the time of the losses fails in the same way: one at 74% would refuse writes after 1% more, although `df` had shown 26% as available.
+The first test is kept as the expected failure `SpaceBudgetKnownIssueTest.AClusterThatIsFilledWhileTwoServersAreOutRebuildsTwoMore`.
+
 No data is at risk from the decision itself: every stripe has full parity when the third loss begins, and survives it and the fourth. `dcfs status` shows how many more losses can be rebuilt,
 and an operator who prefers the reserve to the space gets it with `dcfs remove`.
 

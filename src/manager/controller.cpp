@@ -238,7 +238,7 @@ proto::ListBlockedGroups::Response Controller::list_blocked_groups() {
   const bool may_gain_capacity = can_rebalance && (!rebalancer_.is_balanced() || space_.has_recent_moves());
   if (may_gain_capacity && topology_.writable_width < topology_.group_width && may_lack_rebuild_space(get_view()))
     return {};
-  return select_blocked_groups(get_view(), planner_.get_blocked_groups());
+  return select_blocked_groups(get_view(), planner_.get_blocked_groups(), rack_enforcer_.list_unplaceable_groups());
 }
 
 TimePoint Controller::get_next_deadline() const {

@@ -15,19 +15,35 @@ uint32_t RackSet::count_domains() const {
   return domain_count;
 }
 
-uint32_t RackSet::get_max_piece_count(const DomainCapacities& rack) const {
-  return max_pieces_per_rack_ == 0 ? rack.size() : std::min<size_t>(max_pieces_per_rack_, rack.size());
+uint32_t RackSet::get_max_piece_count(uint32_t domain_count) const {
+  return max_pieces_per_rack_ == 0 ? domain_count : std::min(max_pieces_per_rack_, domain_count);
 }
 
 uint32_t RackSet::get_max_width() const {
   uint32_t width = 0;
-  for (const auto& [rack, domains] : racks_) width += get_max_piece_count(domains);
+  for (const auto& [rack, domains] : racks_) width += get_max_piece_count(domains.size());
+  return width;
+}
+
+// A rack takes fewer pieces only once it has lost its domains beyond the limit, so the worst losses are in the
+// smallest.
+uint32_t RackSet::get_max_width_after_losses(uint32_t loss_count) const {
+  std::vector<uint32_t> rack_sizes;
+  rack_sizes.reserve(racks_.size());
+  for (const auto& [rack, domains] : racks_) rack_sizes.push_back(domains.size());
+  std::ranges::sort(rack_sizes);
+  uint32_t width = 0;
+  for (const uint32_t size : rack_sizes) {
+    const uint32_t lost_count = std::min(size, loss_count);
+    loss_count -= lost_count;
+    width += get_max_piece_count(size - lost_count);
+  }
   return width;
 }
 
 uint32_t RackSet::get_max_width_without_rack() const {
   uint32_t lost_count = 0;
-  for (const auto& [rack, domains] : racks_) lost_count = std::max(lost_count, get_max_piece_count(domains));
+  for (const auto& [rack, domains] : racks_) lost_count = std::max(lost_count, get_max_piece_count(domains.size()));
   return get_max_width() - lost_count;
 }
 
@@ -74,7 +90,7 @@ uint64_t RackSet::compute_placeable_bytes(uint32_t width, bool spares_rack) cons
         share.whole_slot_count += bytes >= slot_bytes;
         share.other_bytes += bytes >= slot_bytes ? 0 : bytes;
       }
-      share = std::ranges::min(Share{get_max_piece_count(domains), 0}, share, {}, get_bytes);
+      share = std::ranges::min(Share{get_max_piece_count(domains.size()), 0}, share, {}, get_bytes);
       total = {total.whole_slot_count + share.whole_slot_count, total.other_bytes + share.other_bytes};
       if (spares_rack) largest = std::ranges::max(largest, share, {}, get_bytes);
     }

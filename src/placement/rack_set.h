@@ -15,8 +15,11 @@ class RackSet {
 
   void add_capacity(uint64_t rack, uint64_t domain, uint64_t bytes) { racks_[rack][domain] += bytes; }
 
+  uint32_t count_domains() const;
   // Returns the width of the widest stripe that obeys the limit.
   uint32_t get_max_width() const;
+  // Returns the minimum of that over the losses of any `loss_count` domains.
+  uint32_t get_max_width_after_losses(uint32_t loss_count) const;
   // Like the free function of that name, but the groups also fit without any one rack.
   uint32_t get_group_width(uint32_t data_count, uint32_t parity_count) const;
   // True if there is a limit, and stripes of `width` pieces can obey it without any one rack.
@@ -38,10 +41,9 @@ class RackSet {
  private:
   using DomainCapacities = std::map<uint64_t, uint64_t>;
 
-  uint32_t count_domains() const;
   uint64_t compute_placeable_bytes(uint32_t width, bool spares_rack) const;
   uint64_t sum_capacity(uint64_t rack) const;
-  uint32_t get_max_piece_count(const DomainCapacities& rack) const;
+  uint32_t get_max_piece_count(uint32_t domain_count) const;
   uint32_t get_max_width_without_rack() const;
 
   uint32_t max_pieces_per_rack_ = 0;

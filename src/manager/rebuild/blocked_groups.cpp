@@ -13,7 +13,8 @@ constexpr size_t kMaxListedGroupCount = 16384;
 
 }  // namespace
 
-proto::ListBlockedGroups::Response select_blocked_groups(const ClusterView& view, const std::set<GroupId>& groups) {
+proto::ListBlockedGroups::Response select_blocked_groups(const ClusterView& view, const std::set<GroupId>& groups,
+                                                         std::span<const GroupId> unplaceable_groups) {
   // A sample, so that groups whose stripes cannot be rewritten do not hide the others.
   std::vector<GroupId> sample;
   std::ranges::sample(groups, std::back_inserter(sample), kMaxListedGroupCount, get_random());
@@ -46,6 +47,18 @@ proto::ListBlockedGroups::Response select_blocked_groups(const ClusterView& view
     entry.set_group_id(id);
     entry.set_slot_mask(view.monitor.get_assessment(id).unreachable_slots);
     entry.set_traffic_class(static_cast<uint32_t>(TrafficClass::kUrgentRebuild));
+  }
+  sample.clear();
+  std::ranges::sample(unplaceable_groups, std::back_inserter(sample), kMaxListedGroupCount, get_random());
+  for (const GroupId id : sample) {
+    const GroupAssessment& assessment = view.monitor.get_assessment(id);
+    // The rebuild of a lost member comes first.
+    if (assessment.unreachable_slots != 0) continue;
+    proto::ListBlockedGroups::Group& entry = *response.add_groups();
+    entry.set_group_id(id);
+    entry.set_slot_mask(get_all_slots(assessment.width));
+    entry.set_traffic_class(
+        static_cast<uint32_t>(get_task_goal(view.state.get_group(id), assessment, view.topology).traffic_class));
   }
   return response;
 }

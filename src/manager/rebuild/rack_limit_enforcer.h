@@ -22,6 +22,9 @@ class RackLimitEnforcer {
   // Call it only while no rebuild runs.
   void plan_changes(StateUpdate& update);
   bool is_active() const { return !moving_groups_.empty(); }
+  // Returns the groups whose stripes must be rewritten: they are wider than the budget assumes, and their last move
+  // found no drive with space.
+  std::vector<GroupId> list_unplaceable_groups() const;
 
  private:
   struct IncomingSlots {
@@ -32,12 +35,16 @@ class RackLimitEnforcer {
   void count_incoming_slots();
   void count_incoming_slot(GroupId id, const proto::SlotAssignment& destination);
   void start_move(GroupId id, StateUpdate& update);
-  std::optional<DriveId> choose_destination(const proto::GroupRecord& group, uint32_t slot,
-                                            std::span<const DriveId> other_members);
+  std::vector<DriveId> sample_destinations(const proto::GroupRecord& group, uint32_t slot,
+                                           std::span<const DriveId> other_members);
+  std::optional<DriveId> choose_destination(std::vector<DriveId> sample, std::span<const DriveId> other_members);
+  bool is_wider_than_budget(GroupId id) const;
 
   ClusterView view_;
   const Options options_;
   std::set<GroupId> moving_groups_;
+  std::set<GroupId> unplaceable_groups_;
+  uint32_t budget_width_ = 0;                        // Of new groups, if no drive were lost.
   std::map<DriveId, IncomingSlots> incoming_slots_;  // Of `moving_groups_`, by destination.
   GroupId sweep_cursor_ = 0;                         // Descends to 0 during a sweep.
   TimePoint next_sweep_time_ = TimePoint::min();

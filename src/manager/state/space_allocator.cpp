@@ -154,7 +154,10 @@ double SpaceAllocator::compute_budgeted_free_bytes(const Topology& topology, con
   const auto get_free_bytes = [&](const Topology& candidate, double charged_bytes) {
     return compute_budget(candidate, settings).get_free_bytes(charged_bytes, shapes, max_data_fraction);
   };
-  const double free_bytes = get_free_bytes(topology, stored_bytes + unusable_bytes);
+  double free_bytes = get_free_bytes(topology, stored_bytes + unusable_bytes);
+  if (!topology.capacities_added_since_shrink.empty())
+    free_bytes =
+        std::max(free_bytes, get_free_bytes(exclude_additions_since_shrink(topology), stored_bytes + unusable_bytes));
   if (unusable_bytes == 0) return free_bytes;
   Topology other_drives = topology;
   Topology other_domains = topology;

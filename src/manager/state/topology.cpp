@@ -26,6 +26,39 @@ void find_writable_drives(const ManagerState& state, Topology& topology) {
   topology.writable_width = std::min(topology.group_width, topology.max_writable_width);
 }
 
+// True if after at most `max_loss_count` losses, `all_domains` hold a stripe and `preferred_domains` may not.
+bool needs_other_domains(const placement::RackSet& preferred_domains, const placement::RackSet& all_domains,
+                         uint32_t parity_count, uint32_t max_loss_count) {
+  return std::ranges::any_of(std::views::iota(0U, max_loss_count + 1), [&](uint32_t loss_count) {
+    return preferred_domains.get_max_width_after_losses(loss_count) <= parity_count &&
+           all_domains.get_max_width_after_losses(loss_count) > parity_count;
+  });
+}
+
+void count_up_domains(const ManagerState& state, Topology& topology) {
+  placement::RackSet up_domains(state.get_settings().max_pieces_per_rack);
+  placement::RackSet trusted_domains = up_domains;
+  placement::RackSet unmaintained_domains = up_domains;
+  for (const DriveId id : topology.up_drives) {
+    const ManagerState::Drive& drive = state.get_drive(id);
+    const auto add_drive = [&](placement::RackSet& domains) {
+      domains.add_capacity(topology.drives[id - 1].rack, topology.drives[id - 1].domain, /*bytes=*/0);
+    };
+    add_drive(up_domains);
+    if (drive.server->record->mode() != proto::MAINTENANCE) add_drive(unmaintained_domains);
+    if (!drive.is_on_probation() && !drive.state.is_full()) add_drive(trusted_domains);
+  }
+  topology.up_domain_count = up_domains.count_domains();
+  topology.trusted_domain_count = trusted_domains.count_domains();
+  topology.unmaintained_domain_count = unmaintained_domains.count_domains();
+  const uint32_t parity_count = topology.parity_count;
+  const uint32_t down_count = std::min(parity_count, topology.domain_count - topology.up_domain_count);
+  topology.needs_untrusted_domains =
+      needs_other_domains(trusted_domains, up_domains, parity_count, parity_count - down_count);
+  topology.needs_maintained_domains =
+      needs_other_domains(unmaintained_domains, up_domains, parity_count, parity_count - 1);
+}
+
 bool is_awaiting_replacement(const ManagerState& state, const ManagerState::Drive& drive) {
   return drive.record->state() == proto::OUT && !drive.is_leaving() &&
          std::ranges::none_of(drive.server->drives, [&](DriveId id) {
@@ -124,16 +157,55 @@ void choose_budget(const ManagerState& state, std::vector<DriveId> lost_drives, 
   }
 }
 
+std::map<uint64_t, uint64_t> find_additions_since_shrink(const ManagerState& state, const Topology& topology) {
+  uint64_t shrink_epoch = 0;
+  for (DriveId id = 1; id <= state.get_drive_count(); ++id) {
+    if (state.get_drive(id).is_leaving()) shrink_epoch = std::max(shrink_epoch, state.get_drive(id).record->epoch());
+  }
+  if (shrink_epoch == 0) return {};
+  std::map<uint64_t, uint64_t> added_capacities;
+  placement::RackSet older_domains(state.get_settings().max_pieces_per_rack);
+  for (const placement::DriveProperties& drive : topology.drives) {
+    if (drive.capacity_bytes == 0) continue;
+    if (state.get_drive(drive.id).state.registration_epoch() > shrink_epoch) {
+      added_capacities[drive.domain] += drive.capacity_bytes;
+    } else {
+      older_domains.add_capacity(drive.rack, drive.domain, drive.capacity_bytes);
+    }
+  }
+  if (older_domains.count_domains() <= 2 * topology.parity_count ||
+      older_domains.get_max_width() <= topology.parity_count)
+    return {};
+  return added_capacities;
+}
+
+void keep_budget_of_shrunken_cluster(const ManagerState& state, Topology& topology) {
+  topology.capacities_added_since_shrink = find_additions_since_shrink(state, topology);
+  if (topology.capacities_added_since_shrink.empty()) return;
+  const Topology shrunken = exclude_additions_since_shrink(topology);
+  const placement::SpaceBudget budget = compute_budget(shrunken, state.get_settings());
+  if (budget.get_total_bytes() <= topology.budget.get_total_bytes()) return;
+  topology.budget = budget;
+  topology.added_capacities = shrunken.added_capacities;
+}
+
 }  // namespace
+
+Topology exclude_additions_since_shrink(const Topology& topology) {
+  Topology shrunken{.domain_capacities = topology.domain_capacities,
+                    .domain_racks = topology.domain_racks,
+                    .lost_capacities = topology.lost_capacities,
+                    .added_capacities = topology.added_capacities};
+  for (const auto& [domain, bytes] : topology.capacities_added_since_shrink)
+    shrunken.added_capacities[domain] = std::max(shrunken.added_capacities[domain], bytes);
+  return shrunken;
+}
 
 Topology compute_topology(const ManagerState& state, std::span<const DriveId> excluded_drives) {
   const ClusterSettings& settings = state.get_settings();
   Topology topology;
   placement::RackSet racks(settings.max_pieces_per_rack);
   std::vector<DriveId> lost_drives;
-  std::set<uint64_t> up_domains;
-  std::set<uint64_t> trusted_domains;
-  std::set<uint64_t> unmaintained_domains;
   for (DriveId id = 1; id <= state.get_drive_count(); ++id) {
     const ManagerState::Drive& drive = state.get_drive(id);
     const uint64_t domain = get_failure_domain(*drive.server->record);
@@ -148,18 +220,12 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
     topology.capacity_bytes += drive.record->capacity_bytes();
     topology.domain_capacities[domain] += drive.record->capacity_bytes();
     racks.add_capacity(rack, domain, drive.record->capacity_bytes());
-    if (!drive.is_up()) continue;
-    topology.up_drives.push_back(id);
-    up_domains.insert(domain);
-    if (drive.server->record->mode() != proto::MAINTENANCE) unmaintained_domains.insert(domain);
-    if (!drive.is_on_probation() && !drive.state.is_full()) trusted_domains.insert(domain);
+    if (drive.is_up()) topology.up_drives.push_back(id);
   }
   topology.domain_count = topology.domain_capacities.size();
-  topology.up_domain_count = up_domains.size();
-  topology.trusted_domain_count = trusted_domains.size();
-  topology.unmaintained_domain_count = unmaintained_domains.size();
-
   topology.parity_count = settings.parity_piece_count;
+  count_up_domains(state, topology);
+
   const placement::SpaceBudget present_budget(racks, settings.data_piece_count, settings.parity_piece_count);
   topology.group_width = std::min(present_budget.get_new_group_width(), get_group_width_before_losses(state.get_map()));
   topology.max_placeable_width = racks.get_max_width();
@@ -168,6 +234,7 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
       placement::get_target_group_count(topology.drive_count, topology.capacity_bytes, topology.group_width);
   find_writable_drives(state, topology);
   choose_budget(state, std::move(lost_drives), topology);
+  if (excluded_drives.empty()) keep_budget_of_shrunken_cluster(state, topology);
   topology.fill_limit = topology.budget.get_fill_limit();
   topology.max_domain_bytes = present_budget.get_max_domain_raw_bytes();
   if (racks.can_spare_rack(topology.group_width))

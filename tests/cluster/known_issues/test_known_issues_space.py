@@ -65,22 +65,3 @@ def test_a_client_that_crashes_with_a_shards_leader_keeps_no_other_file(prepare_
 
     with expect_known_failure():
         wait_until(is_empty, timeout=15)
-
-
-@mark_known_issue("a seventh domain makes the budget charge the narrowing of all wide stripes")
-def test_a_small_seventh_server_lowers_no_available_space_in_a_shrunken_cluster(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create(servers=8)
-    mount = cluster.mount()
-    data = make_data(8 * MIB, 0)
-    for index in range(60):
-        (mount / str(index)).write_bytes(data)
-    for server_id in (7, 6):
-        cluster.run_client_command("drain", "--server", server_id, "--timeout", "120s")
-        cluster.run_client_command("remove", "--server", server_id)
-    old_total_bytes = cluster.get_status()["capacity"]["usable_bytes"]
-    wait_until(lambda: cluster.get_status()["capacity"]["available_bytes"] > 64 * MIB)
-    cluster.run_cluster_command("add", "--servers", 1, "--drive-size", "64MiB")
-    wait_until(lambda: cluster.get_status()["capacity"]["usable_bytes"] > old_total_bytes)
-    with expect_known_failure():
-        assert cluster.get_status()["capacity"]["available_bytes"] > 64 * MIB

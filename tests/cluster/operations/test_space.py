@@ -274,3 +274,20 @@ def test_a_full_cluster_refuses_a_write_within_5_seconds_after_a_server_returns(
                 if error.errno != errno.ENOSPC:
                     raise
             assert time.monotonic() - start_time < 5
+
+
+def test_a_small_seventh_server_lowers_no_available_space_in_a_shrunken_cluster(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=8)
+    mount = cluster.mount()
+    data = make_data(8 * MIB, 0)
+    for index in range(60):
+        (mount / str(index)).write_bytes(data)
+    for server_id in (7, 6):
+        cluster.run_client_command("drain", "--server", server_id, "--timeout", "120s")
+        cluster.run_client_command("remove", "--server", server_id)
+    old_total_bytes = cluster.get_status()["capacity"]["usable_bytes"]
+    wait_until(lambda: cluster.get_status()["capacity"]["available_bytes"] > 64 * MIB)
+    cluster.run_cluster_command("add", "--servers", 1, "--drive-size", "64MiB")
+    wait_until(lambda: cluster.get_status()["capacity"]["usable_bytes"] > old_total_bytes)
+    assert cluster.get_status()["capacity"]["available_bytes"] > 64 * MIB

@@ -1,4 +1,6 @@
 // Placement racks that are unreachable, flap, or are drained.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/system/support/rack_fixture.h"
 
 namespace dcfs {
@@ -112,6 +114,48 @@ TEST(RackOutageTest, AServerCannotMoveOutOfARackThatTheReplicasNeed) {
   ASSERT_TRUE(fixture.cluster.wait_for_server_state(6, proto::DOWN, 10s));
   fixture.restart_in_rack(6, 0);
   fixture.wait_until_survives("any 2 servers, or any rack");
+}
+
+// Racks of 5, 2 and 1 servers. Without servers 1 and 4, a stripe needs server 2.
+class UnequalRackTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    fixture.add_rack(0, 3);
+    ASSERT_NO_FATAL_FAILURE(fixture.wait_until_survives("any 2 servers, or any rack"));
+  }
+
+  void expect_writes_without_second_rack() {
+    for (const ServerId id : {1, 4}) fixture.cluster.crash_server(id);
+    EXPECT_EQ(fixture.add_file_within_rack_limit().get_message(), "");
+    fixture.expect_contents();
+  }
+
+  RackFixture fixture{make_options(5, 3)};
+};
+
+TEST_F(UnequalRackTest, AServerInMaintenanceTakesTheWritesThatNeedItsRack) {
+  ASSERT_EQ(fixture.start_maintenance(2).get_message(), "");
+  expect_writes_without_second_rack();
+}
+
+TEST_F(UnequalRackTest, AServerOnProbationTakesTheWritesThatNeedItsRack) {
+  for (int cycle = 0; cycle < 2; ++cycle) {
+    fixture.cluster.crash_server(2);
+    fixture.run_for(12s);
+    fixture.cluster.start_server(2);
+    fixture.run_for(5s);
+  }
+  ASSERT_TRUE(fixture.cluster.get_status()->servers(2).is_on_probation());
+  expect_writes_without_second_rack();
+}
+
+// Expected to fail: to the servers, this is the same as a cut between two racks.
+TEST(RackOutageKnownIssueTest, AnUnreachableOneOfTwoRacksIsDown) {
+  RackFixture fixture(make_options(15, 3));
+  ASSERT_TRUE(fixture.lose_servers(fixture.list_rack_of(2)));
+  block_data_addresses(fixture, fixture.list_rack_of(0), fixture.list_rack_of(1));
+  const bool is_down = fixture.cluster.wait_for_server_state(1, proto::DOWN, 1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_down), "is_down");
 }
 
 TEST(ReturningServerTest, ItsObsoletePiecesDelayNoWrite) {

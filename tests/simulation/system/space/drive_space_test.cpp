@@ -97,6 +97,22 @@ TEST_F(DriveSpaceTest, AWriteThatSparseDrivesCannotStoreFailsItsSync) {
   EXPECT_EQ(client.sync(handle).to_errno(), ENOSPC);
 }
 
+TEST_F(DriveSpaceTest, AWriteThatSparseDrivesCannotStoreIsKeptUntilTheyHaveSpace) {
+  TestClient client(cluster);
+  const FileHandle handle = client.create("file").handle;
+  set_out_of_space(true);
+  const std::string data = make_test_string(kMiB, 1);
+  ASSERT_TRUE(client.write(handle, 0, data).is_ok());
+  ASSERT_EQ(client.sync(handle).to_errno(), ENOSPC);
+  ASSERT_EQ(client.close(handle).to_errno(), ENOSPC);
+  run_for(10min);
+  set_out_of_space(false);
+  run_for(30s);
+  const auto contents = TestClient(cluster).run([](FileSystem& files) { return read_file(files, kRootInode, "file"); });
+  ASSERT_EQ(contents.get_status().get_message(), "");
+  EXPECT_TRUE(contents->get_string_view() == data);
+}
+
 // Expected to fail: the simulated drives are sparse, as with `sparse_drive_files`. test_drive_files.py has the default.
 TEST_F(DriveSpaceTest, AWriteThatAFullFileSystemCannotStoreIsRefusedBeforeItsSync) {
   TestClient client(cluster);

@@ -131,14 +131,30 @@ TEST(RackSpaceTest, NoServerOfANewRackLowersTheCapacity) {
   fixture.expect_contents();
 }
 
-// Expected to fail. Two racks reserve none, and the first server of a third starts that reserve.
-TEST(RackSpaceKnownIssueTest, AServerInAThirdRackDoesNotLowerTheCapacity) {
+// Racks of 5, 5, 5, 5 and 2 servers. The last cannot take two pieces of every stored stripe of 8+2.
+TEST(RackSpaceTest, StripesThatTheSmallestRackCannotHoldAreRewrittenWithinTheLimit) {
+  SimulatedClusterOptions options = make_options(20, 4);
+  options.drive_size = 16 * kMiB;
+  options.settings.erase("layout.parity_pieces");
+  options.settings.erase(kLimitKey);
+  RackFixture fixture(options);
+  fixture.add_rack(4, 2);
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_to_fraction(0.6));
+  ASSERT_EQ(fixture.set_setting(kLimitKey, "2").get_message(), "");
+  ASSERT_NO_FATAL_FAILURE(fixture.wait_until_survives("any 2 servers, or any rack"));
+  fixture.expect_contents_without(fixture.list_rack_of(0));
+}
+
+// Two racks reserve none, and the first server of a third permits that reserve.
+TEST(RackSpaceTest, AServerInAThirdRackDoesNotLowerTheCapacity) {
   RackFixture fixture(make_options(12, 3));
   ASSERT_NO_FATAL_FAILURE(fixture.shrink_cluster(fixture.list_rack_of(2)));
   const uint64_t old_bytes = fixture.get_capacity().total_bytes();
   fixture.add_rack(3, 1);
   const uint64_t new_bytes = fixture.get_capacity().total_bytes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(new_bytes, old_bytes), "new_bytes");
+  EXPECT_GE(new_bytes, old_bytes);
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_to_fraction(0.85));
+  fixture.expect_contents();
 }
 
 // Expected to fail. The returned rack still has its obsolete pieces, so the second rebuild fills the other racks.

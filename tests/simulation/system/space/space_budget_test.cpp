@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <numeric>
 #include <random>
 
@@ -123,6 +125,31 @@ TEST_P(ShrunkenClusterTest, ReservesTheGrowthOfItsWideStripes) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ShrunkenClusterTest, testing::Range<uint64_t>(1, 4));
+
+// Expected to fail: servers that are out use the reserve until they are removed, so that writes continue.
+TEST(SpaceBudgetKnownIssueTest, AClusterThatIsFilledWhileTwoServersAreOutRebuildsTwoMore) {
+  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  fixture.fill_to_fraction(0.6);
+  ASSERT_TRUE(fixture.lose_servers({10, 11}));
+  fixture.fill_until_refused();
+  const bool is_rebuilt = fixture.lose_servers({8, 9});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
+  fixture.expect_contents();
+}
+
+TEST(SpaceBudgetTest, ASmallSeventhServerLowersNoAvailableSpaceInAShrunkenCluster) {
+  SpaceBudgetFixture fixture({.server_count = 8, .drive_size = 64 * kMiB, .drive_sizes_by_server = {{8, 16 * kMiB}}});
+  fixture.fill_to_fraction(0.45);
+  ASSERT_NO_FATAL_FAILURE(fixture.shrink_cluster({6, 7}));
+  fixture.run_for(30s);
+  const proto::GetCapacity::Response before = fixture.get_capacity();
+  ASSERT_GT(before.available_bytes(), 2 * SpaceBudgetFixture::kFileSize);
+  fixture.cluster.add_server();
+  const proto::GetCapacity::Response after = fixture.get_capacity();
+  EXPECT_GT(after.total_bytes(), before.total_bytes());
+  EXPECT_GE(after.available_bytes(), before.available_bytes());
+  EXPECT_EQ(fixture.add_file().get_message(), "");
+}
 
 TEST(SpaceBudgetTest, AWriteAfterADeletionWaitsForLateHeartbeats) {
   SpaceBudgetFixture fixture(

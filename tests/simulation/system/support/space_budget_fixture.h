@@ -65,6 +65,7 @@ class SpaceBudgetFixture : public SpaceFixture {
   }
 
   Status start_drain(ServerId id) { return set_mode(id, proto::DRAINING); }
+  Status start_maintenance(ServerId id) { return set_mode(id, proto::MAINTENANCE); }
   Status remove_server(ServerId id) { return set_mode(id, proto::REMOVED); }
 
   // Loses the servers and removes them, so that they no longer count against the reserve.
