@@ -5,6 +5,5 @@
 - **Cause.** A file that had been mapped was opened without `direct_io`, so that its pages survived the next `mmap`. A read through the page cache takes the size and the page at different times.
 - **Fix.** Wherever the kernel can map a file with `direct_io`, each handle has that flag. Only the handle of `execve` does not: no application reads it.
 - **Cost.** Each `mmap` drops the file's pages, also that of a shared library. A tester measured 70 ms instead of 1 for mapping a file again.
-- **Remains.** Before Linux 6.6 and with `readonly_mmap`, `read` must use the page cache. On Linux 7.3 such a read ends at the size from before it waited for the page, although the mount has raised the size before its reply (measured with `FIONREAD`).
-  So only keeping other clients from changing the last block until the reader has left would help. `test_a_cached_read_has_the_size_of_its_version` is an expected failure.
+- **Other mounts.** Before Linux 6.6 and with `readonly_mmap`, `read` must use the page cache. That has [its own fix](cached-read-cuts-new-block.md).
 - **Test.** `test_a_read_of_a_file_that_was_mapped_has_the_size_of_its_version`.

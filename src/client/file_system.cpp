@@ -338,7 +338,7 @@ client::MetadataClient& FileSystem::get_metadata_client() const { return compone
 void FileSystem::set_kernel_cache(KernelCache* kernel) { components_->files.set_kernel_cache(kernel); }
 
 Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t offset, uint64_t length,
-                                                 std::optional<Caller> caller) {
+                                                 std::optional<Caller> caller, PageFilter* filter) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
   const auto read_contents = [&](client::RangeLock* range_lock) {
@@ -346,10 +346,25 @@ Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t off
   };
   client::MutationGuard guard;
   if (caller) guard = components_->make_guard(*std::move(caller));
-  auto data =
-      co_await client::read_leased_pages(*state->file, {offset, offset + length}, read_contents, std::move(guard));
+  auto data = co_await client::read_leased_pages(*state->file, {offset, offset + length}, read_contents,
+                                                 std::move(guard), filter);
   components_->statistics.record_read(*state->file, start_time, data);
   co_return data;
+}
+
+Task<Result<FileTail>> FileSystem::take_tail_snapshot(FileHandle handle) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
+  DCFS_CO_ASSIGN_OR_RETURN(auto snapshot, co_await components_->reader.take_tail_snapshot(*state->file));
+  const uint64_t size = snapshot.range.end;
+  co_return FileTail{size, [this, snapshot = std::move(snapshot)](FileHandle reader) -> Task<Result<BufferChain>> {
+                       DCFS_CO_ASSIGN_OR_RETURN(const auto reader_state, components_->files.get_handle(reader));
+                       co_return co_await components_->reader.read_snapshot(*reader_state, snapshot);
+                     }};
+}
+
+bool FileSystem::is_writable(FileHandle handle) const {
+  const auto state = components_->files.get_handle(handle);
+  return state.is_ok() && (*state)->flags.is_writable;
 }
 
 Task<Status> FileSystem::write_back(FileHandle handle, uint64_t offset, Buffer data) {

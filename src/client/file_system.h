@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/types/file_types.h"
+#include "client/types/page_filter.h"
 #include "cluster/cluster_client.h"
 #include "proto/manager.pb.h"
 #include "proto/metadata.pb.h"
@@ -149,7 +150,10 @@ class FileSystem {
   // Reads whole pages into the kernel's cache, where they stay until KernelCache::invalidate_pages(). If they could
   // become dirty, it fails like a change by `caller`.
   Task<Result<BufferChain>> read_pages(FileHandle handle, uint64_t offset, uint64_t length,
-                                       std::optional<Caller> caller = std::nullopt);
+                                       std::optional<Caller> caller = std::nullopt, PageFilter* filter = nullptr);
+  // It fetches no data.
+  Task<Result<FileTail>> take_tail_snapshot(FileHandle handle);
+  bool is_writable(FileHandle handle) const;
   // Buffers dirty pages, up to the end of the file, under the write lease that they were read under. If that lease was
   // lost, so are the stores, and the file's writable handles fail.
   Task<Status> write_back(FileHandle handle, uint64_t offset, Buffer data);

@@ -42,6 +42,11 @@ Group& unwrap_group(std::optional<Group>& group) {
   return *group;
 }
 
+template <auto kOperation>
+constexpr bool kIsRead = false;
+template <>
+constexpr bool kIsRead<&FileOperations::read> = true;
+
 Task<> report_to_all_syncfs_calls(KernelNotifier& notifier, MountPoint mount_point) {
   const auto status = std::make_shared<Status>();
   co_await notifier.run_function([status, mount_point] { *status = record_superblock_error(mount_point); });
@@ -176,6 +181,7 @@ template <auto kGroup, auto kOperation, typename... Arguments>
 void RequestServer::start_operation(fuse_req_t request, Arguments... arguments) {
   RequestServer& server = get_server(request);
   server.state_->sizes.record_request(fuse_req_ctx(request)->pid);
+  if constexpr (!kIsRead<kOperation>) server.state_->sizes.end_read_call(fuse_req_ctx(request)->pid);
   server.operations_.start(request, [&](Request& started) {
     if (server.file_system_.squashes_root()) started.squash_root();
     return (unwrap_group(server.*kGroup).*kOperation)(started, copy_argument(arguments)...);

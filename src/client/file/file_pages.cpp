@@ -36,10 +36,11 @@ Task<Result<LeaseKind>> lease_and_lock_pages(OpenFile& file, RangeLock& range_lo
 }
 
 // The kernel pads a short reply with zeros up to its cached size, and zeroes the bytes of a reply beyond that size. So
-// the size must match the `length` bytes that were read of `range` at `truncation_count`. Returns false if the read
-// needs another attempt.
+// the size must match the `length` bytes of the reply for `range`, which was read at `truncation_count`. Returns false
+// if the read needs another attempt.
 Task<Result<bool>> adjust_kernel_size(OpenFile& file, const CachedPages::Read& read, RangeLock& range_lock, Range range,
-                                      uint64_t length, LeaseKind lease, uint64_t truncation_count) {
+                                      uint64_t length, uint64_t read_length, LeaseKind lease,
+                                      uint64_t truncation_count) {
   KernelCache& kernel = *file.pages.get_kernel();
   bool needs_exact_size = length < range.get_length();
   if (needs_exact_size) {
@@ -49,8 +50,8 @@ Task<Result<bool>> adjust_kernel_size(OpenFile& file, const CachedPages::Read& r
   // A truncation by this client outdates the read only later, and the old end must not count as the new size.
   const auto is_truncated = [&] { return file.size_watch.get_known_size().truncation_count != truncation_count; };
   if (read.is_outdated() || is_truncated()) co_return false;
+  if (read_length > 0) file.size_watch.observe_size({truncation_count, range.begin + read_length});
   if (length > 0) {
-    file.size_watch.observe_size({truncation_count, range.begin + length});
     DCFS_CO_RETURN_IF_ERROR(co_await kernel.raise_size(file.inode, range, range.begin + length,
                                                        lease == LeaseKind::kWrite && kernel.can_dirty_pages()));
   }
@@ -62,7 +63,7 @@ Task<Result<bool>> adjust_kernel_size(OpenFile& file, const CachedPages::Read& r
 // The range lock only ensures progress. If it times out, a conflicting operation outdates the attempt.
 Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
                                             std::function<Task<Result<BufferChain>>(RangeLock*)> read_contents,
-                                            MutationGuard guard) {
+                                            MutationGuard guard, PageFilter* filter) {
   CachedPages::Read read(file.pages, file.inode, range);
   std::optional<StoreCredit::Increment> credit;
   const auto lacks_credit = [&] { return !credit && file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages); };
@@ -94,13 +95,23 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
     // A writer can outdate each attempt that needs further extents. Under the write lease, they wait for no other
     // client.
     needs_write_lease |= !range_lock.is_active();
-    DCFS_CO_ASSIGN_OR_RETURN(
-        const bool is_size_ready,
-        co_await adjust_kernel_size(file, read, range_lock, range, get_total_size(data), lease, truncation_count));
-    if (!is_size_ready || lacks_credit() || !read.try_finish()) continue;
+    if (filter != nullptr && !filter->try_apply(data)) {
+      if (filter->may_wait_for_lease(data)) range_lock.release();
+      DCFS_CO_RETURN_IF_ERROR(co_await filter->prepare(data));
+    }
+    const auto apply_filter = [&] { return filter != nullptr ? filter->try_apply(data) : data; };
+    std::optional<BufferChain> pages = apply_filter();
+    if (!pages) continue;
+    const uint64_t length = get_total_size(*pages);
+    DCFS_CO_ASSIGN_OR_RETURN(const bool is_size_ready,
+                             co_await adjust_kernel_size(file, read, range_lock, range, length, get_total_size(data),
+                                                         lease, truncation_count));
+    if (!is_size_ready || lacks_credit()) continue;
+    pages = apply_filter();
+    if (!pages || get_total_size(*pages) != length || !read.try_finish()) continue;
     if (credit) file.store_credit.add_increment(*std::move(credit));
     file.last_page_read_time = get_time();
-    co_return data;
+    co_return *std::move(pages);
   }
 }
 

@@ -126,6 +126,34 @@ Task<Result<std::optional<uint64_t>>> FileReader::seek(Handle& handle, uint64_t 
   co_return std::optional<uint64_t>();
 }
 
+Task<Result<FileReader::Snapshot>> FileReader::take_tail_snapshot(OpenFile& file) {
+  Semaphore::Permit lock;
+  for (uint64_t size = file.size_watch.get_known_size().size;;) {
+    const Range range{align_down(std::min(size, kMaxFileSize - 1), kBlockSize), kMaxFileSize};
+    DCFS_CO_ASSIGN_OR_RETURN(Snapshot snapshot, co_await take_snapshot(file, range, /*range_lock=*/nullptr));
+    size = snapshot.file_size.size;
+    // A held write may be a whole call that has returned. The mutex keeps further ones from starting.
+    if (file.range_locks.get_written_end() > size) {
+      lock = {};
+      lock = co_await file.lock_exclusively();
+      co_await file.range_locks.wait_for_existing([size](const LockedRange& held) { return held.written_end > size; });
+    } else if (snapshot.reaches_end_of_file && size >= range.begin) {
+      file.size_watch.observe_size(snapshot.file_size);
+      snapshot.range = {align_down(size, kBlockSize), size};
+      snapshot.sources.assign_from(std::exchange(snapshot.sources, {}), snapshot.range);
+      co_return snapshot;
+    }
+  }
+}
+
+Task<Result<BufferChain>> FileReader::read_snapshot(Handle& handle, const Snapshot& snapshot) {
+  StripeId failed_stripe = 0;
+  auto data = co_await fetch(handle, snapshot, /*direct_call=*/nullptr, TimePoint::max(), failed_stripe);
+  if (data.is_ok()) co_return data;
+  co_return make_error(ErrorCode::kIoError, "cannot read the version of inode {} with {} bytes: {}",
+                       to_inode_number(handle.file->inode), snapshot.file_size.size, data.get_status().to_string());
+}
+
 Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range, RangeLock* range_lock,
                                                      CallPrefetcher::Call* direct_call) {
   const InodeId inode = handle.file->inode;
@@ -195,6 +223,7 @@ Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Ran
     const uint64_t size = std::max(committed.file_size, pipeline.get_buffered_end());
     Snapshot snapshot{.range = committed.range.intersect({0, size}),
                       .reaches_end_of_file = size <= committed.range.end,
+                      .file_size = {committed.truncation_count, size},
                       .sources = {}};
     const bool includes_last_block = committed.range.end == range.end && size > range.end - kBlockSize;
     // A range lock from an earlier iteration may have timed out during the wait for the extents.

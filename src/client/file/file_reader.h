@@ -10,16 +10,6 @@ namespace dcfs::client {
 // fetches immutable stripes, so every block that it returns is from one moment.
 class FileReader {
  public:
-  FileReader(StripeReader& stripe_reader, MetadataClient& metadata, MetadataCache& metadata_cache,
-             uint64_t cache_capacity);
-
-  // Releases `read_lease_lock` before it asks the shard, whose answer can wait for a recall of that lease.
-  Task<Result<BufferChain>> read(Handle& handle, uint64_t offset, uint64_t length, FileReadOptions options,
-                                 RangeLock* read_lease_lock = nullptr);
-  // FileSystem::seek().
-  Task<Result<std::optional<uint64_t>>> seek(Handle& handle, uint64_t offset, bool is_hole);
-
- private:
   // Buffered bytes, or else a part of a stripe.
   struct Source {
     Buffer data;
@@ -31,9 +21,23 @@ class FileReader {
   struct Snapshot {
     Range range;  // A prefix of the requested range.
     bool reaches_end_of_file = false;
+    FileSize file_size;
     IntervalMap<Source> sources;  // Gaps are holes.
   };
 
+  FileReader(StripeReader& stripe_reader, MetadataClient& metadata, MetadataCache& metadata_cache,
+             uint64_t cache_capacity);
+
+  // Releases `read_lease_lock` before it asks the shard, whose answer can wait for a recall of that lease.
+  Task<Result<BufferChain>> read(Handle& handle, uint64_t offset, uint64_t length, FileReadOptions options,
+                                 RangeLock* read_lease_lock = nullptr);
+  // FileSystem::seek().
+  Task<Result<std::optional<uint64_t>>> seek(Handle& handle, uint64_t offset, bool is_hole);
+  // Its range is the partial last block of the file, and is empty at an aligned size.
+  Task<Result<Snapshot>> take_tail_snapshot(OpenFile& file);
+  Task<Result<BufferChain>> read_snapshot(Handle& handle, const Snapshot& snapshot);
+
+ private:
   struct Part {
     BufferChain data;
     bool reaches_end_of_file = false;

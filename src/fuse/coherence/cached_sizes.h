@@ -11,6 +11,7 @@
 #include "fuse/coherence/padded_pages.h"
 #include "fuse/coherence/page_discards.h"
 #include "fuse/coherence/page_truncations.h"
+#include "fuse/coherence/read_calls.h"
 #include "fuse/procfs/thread_inspection.h"
 #include "fuse/transport/channel.h"
 
@@ -30,6 +31,8 @@ class CachedSizes {
 
   // Returns the size that the kernel should have, if the file is open.
   std::optional<uint64_t> get_size(InodeId inode) const { return file_system_.get_known_size(inode); }
+  // Differs from get_size() while reads through the page cache depend on an earlier size.
+  std::optional<uint64_t> get_target_size(InodeId inode) const;
   // True if the kernel's size may exceed get_size(), which only a reply that it applies corrects.
   bool may_need_lowering(InodeId inode) const;
 
@@ -38,12 +41,14 @@ class CachedSizes {
   // Makes it at least get_size(), and returns that value, which can have grown since. If it `precedes_reply` to a
   // request for attributes, that reply can still lower a larger size.
   Task<std::optional<uint64_t>> increase_kernel_size(InodeId inode, bool precedes_reply = false);
+  // The same for get_target_size(), so it waits for no read through the page cache.
+  Task<std::optional<uint64_t>> raise_to_target(InodeId inode, bool precedes_reply = false);
   // KernelCache::raise_size(). A raise can wait for threads that wait for the pages of `range`. This then returns
   // early, and the pages are written back up to the old size and dropped before the size grows.
   Task<Status> raise_for_pages(InodeId inode, Range range, uint64_t data_end, bool is_writable);
   // Waits for a lowering that continues in the background, unless its next attempts fail too.
   Task<> wait_for_lowering(InodeId inode);
-  // True until the kernel's size is at most get_size(), and no reply that has been sent can raise it above that.
+  // True until the kernel's size is at most get_target_size(), and no reply that has been sent can raise it above that.
   bool may_be_larger(InodeId inode) const;
   // KernelCache::lower_size().
   Task<Result<bool>> lower_for_pages(InodeId inode, Range range);
@@ -69,9 +74,28 @@ class CachedSizes {
   // Waits until no notification is in flight that could undo the next reply.
   Task<> wait_for_notifications(InodeId inode);
 
-  // Call it just before each reply to `thread` with `attributes`. Sets their size to get_size(): a smaller one would
-  // make the kernel drop dirty pages. So can any change of its size, which `raised_size`, from increase_kernel_size()
-  // just before, avoids.
+  // These are for CachedReads. The first needs a file that the kernel has cached.
+  std::shared_ptr<ReadCalls> get_read_calls(InodeId inode);
+  // Returns null unless get_read_calls() has been called.
+  std::shared_ptr<ReadCalls> find_read_calls(InodeId inode) const;
+  // ReadCalls::add_call().
+  std::shared_ptr<void> add_read_call(InodeId inode, pid_t thread, FileHandle handle, FileTail tail);
+  // Any request of `thread` but a READ of pages shows that its call has ended.
+  void end_read_call(pid_t thread);
+  // Tries to lower the kernel's size to get_target_size(), and waits for the threads that may then zero a page.
+  Task<> finish_lowering(InodeId inode);
+  // True if the kernel's size is at most `size`, and no page or thread depends on a smaller one.
+  bool is_reachable_by_raise(InodeId inode, uint64_t size) const;
+  // The pages from `offset` on are those of get_target_size(), and must be dropped before the size changes.
+  void record_outdated_pages(InodeId inode, uint64_t offset);
+  // Drops the pages from `offset` on, and waits until no reader can combine one of them with a later size.
+  Task<> drop_pages_of_readers(InodeId inode, uint64_t offset);
+  // Runs update() in the background.
+  void start_update(InodeId inode) { size_tasks_.spawn(update(inode)); }
+
+  // Call it just before each reply to `thread` with `attributes`. Sets their size to get_target_size(): a smaller one
+  // would make the kernel drop dirty pages. So can any change of its size, which `raised_size`, from
+  // increase_kernel_size() just before, avoids.
   void prepare_reply(proto::Attributes& attributes, pid_t thread, std::optional<uint64_t> raised_size = std::nullopt);
   // Like prepare_reply(), for SETATTR, whose reply the kernel never discards. Send it without a further suspension.
   Task<> prepare_unconditional_reply(proto::Attributes& attributes, pid_t thread);
@@ -158,6 +182,7 @@ class CachedSizes {
     uint64_t zeroed_reply_count = 0;
     std::list<PageRead> page_reads;
     PaddedPages padded_pages;
+    std::shared_ptr<ReadCalls> read_calls;
     std::optional<Future<bool>> may_proceed;  // Of the latest lower_size().
     Semaphore store_mutex{1};                 // Locked while a notification that raises the size is in flight.
     Semaphore update_mutex{1};
@@ -165,6 +190,9 @@ class CachedSizes {
   };
 
   std::shared_ptr<File> find_file(InodeId inode) const;
+  // ReadCalls::lock_exclusively(), if the file has had such calls.
+  Task<std::shared_ptr<void>> exclude_read_calls(InodeId inode, File& file);
+  static Task<> wait_for_shrinking_thread(std::shared_ptr<File> file);
   // Call it just before the kernel is given get_size().
   void update_epoch(InodeId inode, File& file);
   // Removes the earlier sizes from the append offsets, and clears `min_epoch_offset`, once no write call that has read
@@ -199,6 +227,7 @@ class CachedSizes {
   std::unordered_map<InodeId, std::shared_ptr<File>> files_;  // The regular files that the kernel has cached.
   std::unordered_map<pid_t, InodeId> replied_inodes_;  // By thread, from its unversioned reply until its next request.
   std::unordered_map<pid_t, InodeId> unprotected_replies_;  // The same, for all replies about files without a writer.
+  std::unordered_map<pid_t, std::weak_ptr<ReadCalls>> reading_threads_;
   PageTruncations page_truncations_;
   PageDiscards page_discards_;
   TaskScope size_tasks_;

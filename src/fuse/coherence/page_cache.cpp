@@ -20,6 +20,7 @@ PageCache::PageCache(FileSystem& file_system, Channel& channel, KernelNotifier& 
       notifier_(notifier),
       sizes_(sizes),
       truncations_(truncations),
+      cached_reads_(file_system, sizes),
       records_(std::move(memory)) {
   file_system.set_kernel_cache(this);
   tasks_.spawn(publish_deadlines_periodically());
@@ -46,8 +47,11 @@ Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint
                                           pid_t thread, Caller caller) {
   const std::shared_ptr<void> request = sizes_.record_page_request(inode, thread, {offset, offset + length});
   PageDiscards& discards = sizes_.get_page_discards();
+  const std::unique_ptr<PageFilter> filter =
+      can_dirty_pages() ? nullptr : cached_reads_.create_filter(inode, handle, {offset, offset + length});
   while (true) {
-    DCFS_CO_ASSIGN_OR_RETURN(BufferChain data, co_await file_system_.read_pages(handle, offset, length, caller));
+    DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,
+                             co_await file_system_.read_pages(handle, offset, length, caller, filter.get()));
     if (is_shut_down_) co_return Status(ErrorCode::kShutDown, "the mount is stopping");
     if (!discards.may_erase_later_write(inode, offset, data, file_system_.may_get_stores(inode))) {
       sizes_.record_page_reply(inode, thread, {offset, offset + length}, offset + get_total_size(data));

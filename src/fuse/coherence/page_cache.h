@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/types/kernel_cache.h"
+#include "fuse/coherence/cached_reads.h"
 #include "fuse/coherence/page_records.h"
 #include "fuse/coherence/truncations.h"
 #include "fuse/transport/channel.h"
@@ -18,6 +19,11 @@ class PageCache : public KernelCache {
 
   Task<Result<BufferChain>> read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length, pid_t thread,
                                  Caller caller);
+  // True if a GETATTR with `handle` can be the start of a read through the page cache.
+  bool may_cache_reads(FileHandle handle) const {
+    return handle != 0 && !can_dirty_pages() && !file_system_.is_writable(handle);
+  }
+  CachedReads& get_cached_reads() { return cached_reads_; }
   Task<Status> write_back(InodeId inode, FileHandle handle, uint64_t offset, Buffer data);
 
   // Makes the stores so far buffered writes. It drops the pages only if it cannot do that otherwise.
@@ -80,6 +86,7 @@ class PageCache : public KernelCache {
   KernelNotifier& notifier_;
   CachedSizes& sizes_;
   Truncations& truncations_;
+  CachedReads cached_reads_;
   std::multiset<InodeId> write_backs_;  // In progress.
   // One for each barrier in flight: whether a write-back of the inode has been in progress since it was sent.
   std::multimap<InodeId, bool> barriers_;

@@ -19,10 +19,16 @@ ThreadStatus get_status_ignoring_lock_wait(uint64_t thread_id) {
 }  // namespace
 
 Task<> Truncations::prepare(InodeId inode, pid_t thread) {
-  if (!channel_.can_map_direct_io_files()) co_return;
+  const std::shared_ptr<ReadCalls> read_calls = sizes_.find_read_calls(inode);
+  if (!channel_.can_map_direct_io_files() && !read_calls) co_return;
   if (!sizes_.get_size(inode) || !co_await may_be_truncating(thread, inspection_workers_)) co_return;
-  const std::shared_ptr<void> block = file_system_.block_writable_pages(inode);
-  co_await file_system_.write_back_pages(inode);
+  std::shared_ptr<void> block;
+  if (read_calls) {
+    block = co_await read_calls->lock_exclusively();
+  } else {
+    block = file_system_.block_writable_pages(inode);
+    co_await file_system_.write_back_pages(inode);
+  }
   preparations_[{inode, thread}] = block;
   tasks_.spawn(expire_preparation(inode, thread, block));
 }
@@ -30,20 +36,25 @@ Task<> Truncations::prepare(InodeId inode, pid_t thread) {
 // A truncation can fail before its request.
 Task<> Truncations::expire_preparation(InodeId inode, pid_t thread, std::weak_ptr<void> block) {
   CallEndDetector detector = CallEndDetector::create_for_reply(thread, get_status_ignoring_lock_wait);
+  const auto has_ended = [&] {
+    const auto entry = preparations_.find({inode, thread});
+    return entry == preparations_.end() || entry->second.owner_before(block) || block.owner_before(entry->second);
+  };
   do {
     co_await detector.wait_for_check();
-    if (block.expired()) co_return;
+    if (has_ended()) co_return;
     co_await channel_.wait_for_queued_requests(inode);
-    if (block.expired()) co_return;
+    if (has_ended()) co_return;
   } while (!detector.check_call_ended(file_system_.is_delaying_requests()));
   preparations_.erase({inode, thread});
 }
 
 std::shared_ptr<void> Truncations::begin_request(InodeId inode, pid_t thread) {
   std::shared_ptr<void> block = file_system_.block_writable_pages(inode);
-  preparations_.erase({inode, thread});
-  return std::make_shared<std::array<std::shared_ptr<void>, 2>>(
-      std::array{std::move(block), sizes_.record_resizing_request(inode, thread, /*is_truncation=*/true)});
+  const auto preparation = preparations_.extract({inode, thread});
+  return std::make_shared<std::array<std::shared_ptr<void>, 3>>(
+      std::array{std::move(block), preparation ? preparation.mapped() : nullptr,
+                 sizes_.record_resizing_request(inode, thread, /*is_truncation=*/true)});
 }
 
 Task<Result<proto::Attributes>> Truncations::truncate(proto::SetAttributes::Request changes, Caller caller) {

@@ -20,7 +20,8 @@ class Truncations {
       : file_system_(file_system), channel_(channel), sizes_(sizes) {}
 
   // For a request of `thread` for security.capability. If it is in a truncation, drops the file's writable pages, and
-  // delays new ones.
+  // delays new ones. It does the same with reads through the page cache, which may need a smaller size: the kernel
+  // accepts none during a truncation.
   Task<> prepare(InodeId inode, pid_t thread);
   // For a SETATTR with a size. New writable pages stay delayed until the result is destroyed.
   std::shared_ptr<void> begin_request(InodeId inode, pid_t thread);
@@ -46,7 +47,8 @@ class Truncations {
   FileSystem& file_system_;
   Channel& channel_;
   CachedSizes& sizes_;
-  std::map<std::pair<InodeId, pid_t>, std::shared_ptr<void>> preparations_;  // Each has its block of pages.
+  // Each has its block of writable pages, or of reads through the page cache.
+  std::map<std::pair<InodeId, pid_t>, std::shared_ptr<void>> preparations_;
   std::map<InodeId, uint64_t> request_numbers_;  // The kernel sends one request at a time for a file.
   uint64_t request_count_ = 0;
   Semaphore inspection_workers_{1};

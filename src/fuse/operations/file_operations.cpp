@@ -169,6 +169,7 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   std::optional<MappedBuffers::Read> mapped_read;
   file_system_.set_direct_reads(file.fh, (file.flags & O_DIRECT) != 0);  // F_SETFL can have changed it.
   if (!reads_pages) {
+    state_.sizes.end_read_call(request.get_caller().pid);
     mapped_read.emplace(mapped_buffers_, transfer.thread_id);
     in_flight_request.emplace(state_.split_io_tracker, inode, transfer.thread_id,
                               Range{transfer.offset, transfer.get_end()}, transfer.is_write);
@@ -224,6 +225,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   transfer.offset_epoch = state_.sizes.get_offset_epoch(inode, transfer.offset);
   const uint64_t shrink_count = state_.sizes.get_shrink_count(inode);
   state_.sizes.record_request(request.get_caller().pid);
+  state_.sizes.end_read_call(request.get_caller().pid);
   const auto inode_lock = state_.pages.record_locking_request(inode);
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
   SplitIoTracker::InFlightRequest in_flight_request(state_.split_io_tracker, inode, transfer.thread_id,
@@ -500,6 +502,7 @@ Task<Status> FileOperations::release(Request& request, InodeId inode, fuse_file_
   request.forbid_cancellation();
   if (file.fh == kNotifierHandle) co_return {};
   file_system_.end_execution(file.fh);
+  if (const auto read_calls = state_.sizes.find_read_calls(inode)) read_calls->remove_calls_of_handle(file.fh);
   co_await open_files_.at(file.fh).flushes.join();
   mapped_handles_.erase(file.fh);
   state_.lock_attribution->record_release(inode, file.fh);

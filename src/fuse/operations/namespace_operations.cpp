@@ -232,10 +232,16 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   if (file.fh != 0) DCFS_CO_RETURN_IF_ERROR(file_system_.check_readable(file.fh));
   // The caller gets the size even if the kernel discards the reply, and may then touch a mapping up to it.
   std::optional<uint64_t> raised_size;
-  if (!is_notifier) raised_size = co_await state_.sizes.increase_kernel_size(inode, /*precedes_reply=*/true);
+  if (state_.pages.may_cache_reads(file.fh)) {
+    DCFS_CO_ASSIGN_OR_RETURN(
+        raised_size, co_await state_.pages.get_cached_reads().begin_call(inode, file.fh, request.get_caller().pid));
+  } else if (!is_notifier) {
+    raised_size = co_await state_.sizes.increase_kernel_size(inode, /*precedes_reply=*/true);
+  }
   if (file.fh != 0) state_.sizes.record_page_reader(inode, request.get_caller().pid);
   if (node == inode) state_.sizes.prepare_reply(attributes, request.get_caller().pid, raised_size);
-  if (!is_notifier && file.fh == 0 && confirmed_size < attributes.size()) {
+  const bool has_earlier_size = state_.sizes.get_target_size(inode) != state_.sizes.get_size(inode);
+  if (!is_notifier && file.fh == 0 && (confirmed_size < attributes.size() || has_earlier_size)) {
     state_.pages.discard_attribute_reply(inode);
     attributes.set_size(confirmed_size);
   }

@@ -256,6 +256,12 @@ Result<SystemCall> get_system_call(uint64_t thread_id) {
   return call;
 }
 
+std::optional<uint64_t> get_finished_read_count(uint64_t thread_id) {
+  const std::string text = read_thread_file(thread_id, fmt::format("task/{}/io", thread_id));
+  const char* count = find_field(text, "\nsyscr:");
+  return count == nullptr ? std::nullopt : std::optional(parse_decimal(count));
+}
+
 WaitSite get_wait_site(uint64_t thread_id) {
   const Result<SystemCall> call = get_system_call(thread_id);
   if (!call.is_ok()) return WaitSite::kUnknown;

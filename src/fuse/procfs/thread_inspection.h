@@ -125,6 +125,8 @@ std::vector<iovec> slice_segments(const std::vector<iovec>& segments, uint64_t s
 
 // Returns the call in which the thread sleeps, kUnavailable if it is runnable, or else kNotPermitted.
 Result<SystemCall> get_system_call(uint64_t thread_id);
+// Returns how many calls of the read(2) family the thread has finished. It needs a kernel with I/O accounting.
+std::optional<uint64_t> get_finished_read_count(uint64_t thread_id);
 // Like get_system_call(), with an error for a call of another family.
 Result<TransferCall> get_transfer_call(uint64_t thread_id);
 WaitSite get_wait_site(uint64_t thread_id);

@@ -3,19 +3,12 @@
 import os
 import time
 
-import pytest
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import BLOCK_SIZE, allocate_range, requires_root
-from test_late_replies import PUNCH_MODE, check_reads_beside_extending_overwrites, create_late_executor
+from test_late_replies import PUNCH_MODE, create_late_executor
 from test_mappings import map_file, repeat_for
 
 pytestmark = requires_root
-
-
-@pytest.mark.parametrize("common_mount_options", [("readonly_mmap",)], ids=["readonly_mmap"], indirect=True)
-@mark_known_issue("a read through the page cache cuts a newer page at the size from its start", is_race=True)
-def test_a_cached_read_has_the_size_of_its_version(mounts):
-    check_reads_beside_extending_overwrites(mounts, result_context=expect_known_failure)
 
 
 @mark_known_issue("a punch discards a store into its hole that precedes its return", is_race=True)

@@ -197,7 +197,7 @@ def test_a_truncation_that_waits_for_a_watcher_leaves_no_removed_page(cluster, m
         assert [read.result() for read in reads] == [b"o" * 100] * 2
 
 
-def check_reads_beside_extending_overwrites(mounts, result_context=contextlib.nullcontext):
+def check_reads_beside_extending_overwrites(mounts):
     first, second = mounts
     (second / "file").write_bytes(b"\1" * 16)
     with open(first / "file", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
@@ -210,8 +210,7 @@ def check_reads_beside_extending_overwrites(mounts, result_context=contextlib.nu
             writes = pool.submit(lambda: [os.pwrite(writer, bytes([value]) * 16 * value, 0) for value in range(2, 256)])
             while not writes.done():
                 data = os.pread(reader, BLOCK_SIZE, 0)
-                with result_context():
-                    assert data == data[:1] * 16 * data[0]
+                assert data == data[:1] * 16 * data[0]
             writes.result()
 
 

@@ -1,0 +1,184 @@
+#include "fuse/coherence/read_calls.h"
+
+#include <sys/syscall.h>
+
+#include "common/timeouts.h"
+#include "fuse/procfs/thread_inspection.h"
+
+namespace dcfs::fuse {
+namespace {
+
+// Most calls end within this time, even if their pages need a recall and a commit.
+constexpr Duration kMaxChangeDelay = 100ms;
+// A call that lasts longer cannot keep the other readers of its file waiting, whose own timeout follows.
+constexpr Duration kMaxCallDuration = timeouts::kRecallProgressTimeout;
+constexpr Duration kMinCheckInterval = 100us;
+constexpr Duration kMaxCheckInterval = 5ms;
+// Threads that have exited leave their calls behind.
+constexpr size_t kPruningInterval = 1024;
+
+// Returns more processor time than a read of a file of `size` bytes takes. One call copies at most 2 GiB.
+Duration get_max_cpu_time(uint64_t size) { return 20ms + std::min(size, 2 * kGiB) / kMiB * 2ms; }
+
+// Returns whether `thread` has left its read of `inode`, if its counter or its registers show that. It can block.
+std::optional<bool> inspect_call_end(pid_t thread, InodeId inode, std::optional<uint64_t> read_count) {
+  if (read_count && get_finished_read_count(thread) > read_count) return true;
+  const Result<SystemCall> call = get_system_call(thread);
+  if (!call.is_ok() || call->is_32_bit || call->is_in_io_uring_worker || call->number == SYS_io_submit ||
+      call->number == SYS_io_uring_enter) {
+    return std::nullopt;
+  }
+  if (!call->is_read()) return true;
+  return get_inode_id({static_cast<uint32_t>(thread), static_cast<int>(call->arguments[0])}).value_or(inode) != inode;
+}
+
+}  // namespace
+
+std::optional<uint64_t> ReadCalls::get_fixed_size() const {
+  return is_size_fixed_ && !calls_.empty() ? std::optional(tail_.size) : std::nullopt;
+}
+
+void ReadCalls::set_tail(FileTail tail) {
+  tail_ = std::move(tail);
+  ++tail_id_;
+  is_size_fixed_ = true;
+}
+
+Task<std::shared_ptr<void>> ReadCalls::lock_exclusively() {
+  // Otherwise a stream of changes would outdate each tail before its call is admitted.
+  const TimePoint admission_deadline = get_time() + kMaxChangeDelay;
+  const uint64_t admission_count = finished_admission_count_;
+  while (!is_locked_exclusively() && admission_mutex_.get_used_units() > 0 &&
+         admission_count == finished_admission_count_ && co_await changed_.wait_until(admission_deadline)) {
+  }
+  ++exclusive_lock_count_;
+  std::shared_ptr<void> lock(nullptr, [self = shared_from_this()](void*) {
+    --self->exclusive_lock_count_;
+    self->changed_.notify_all();
+  });
+  if (!get_fixed_size()) co_return lock;
+  const std::shared_ptr<void> checks = begin_checks();
+  const TimePoint deadline = get_time() + kMaxChangeDelay;
+  while (get_fixed_size() && co_await changed_.wait_until(deadline)) {
+  }
+  is_size_fixed_ = false;
+  co_return lock;
+}
+
+Task<std::shared_ptr<void>> ReadCalls::begin_admission() {
+  const auto permit = std::make_shared<Semaphore::Permit>(co_await admission_mutex_.acquire());
+  co_return std::shared_ptr<void>(nullptr, [self = shared_from_this(), permit](void*) {
+    *permit = {};
+    ++self->finished_admission_count_;
+    self->changed_.notify_all();
+  });
+}
+
+Task<> ReadCalls::wait_until_unlocked() {
+  while (is_locked_exclusively()) co_await changed_.wait();
+}
+
+std::shared_ptr<void> ReadCalls::add_call(pid_t thread, FileHandle handle, FileTail tail) {
+  if ((calls_.size() + 1) % kPruningInterval == 0) {
+    std::erase_if(
+        calls_, [](const auto& entry) { return get_thread_status(entry.first).state == ThreadStatus::State::kExited; });
+  }
+  // The thread waits for the reply, so its process cannot be replacing its program, which would block this.
+  calls_[thread] = {
+      .id = ++last_call_id_, .handle = handle, .read_count = get_finished_read_count(thread), .initial_cpu_time = {}};
+  set_tail(std::move(tail));
+  return {nullptr, [self = shared_from_this(), thread, id = last_call_id_](void*) {
+            if (Call* call = self->find_call(thread, id)) call->has_reply = true;
+          }};
+}
+
+void ReadCalls::remove_call(pid_t thread) {
+  if (calls_.erase(thread) == 0 || !calls_.empty()) return;
+  tail_ = {};
+  ++tail_id_;
+  changed_.notify_all();
+}
+
+void ReadCalls::remove_calls_of_handle(FileHandle handle) {
+  for (auto next = calls_.begin(); next != calls_.end();) {
+    if (const auto& [thread, call] = *next++; call.handle == handle) remove_call(thread);
+  }
+}
+
+std::shared_ptr<void> ReadCalls::record_page_request(pid_t thread) {
+  const auto entry = calls_.find(thread);
+  if (entry == calls_.end()) return nullptr;
+  ++entry->second.started_request_count;
+  return {nullptr, [self = shared_from_this(), thread, id = entry->second.id](void*) {
+            if (Call* call = self->find_call(thread, id)) ++call->finished_request_count;
+          }};
+}
+
+Task<> ReadCalls::wait_until_empty() {
+  const std::shared_ptr<void> checks = begin_checks();
+  const TimePoint deadline = get_time() + kMaxCallDuration;
+  while (!calls_.empty() && co_await changed_.wait_until(deadline)) {
+  }
+  while (!calls_.empty()) remove_call(calls_.begin()->first);
+}
+
+Task<> ReadCalls::wait_until_empty_or_blocked() {
+  const uint64_t check_count = started_check_count_;
+  const std::shared_ptr<void> checks = begin_checks();
+  const TimePoint deadline = get_time() + kMaxChangeDelay;
+  while (!calls_.empty() && last_blocked_check_number_ <= check_count && co_await changed_.wait_until(deadline)) {
+  }
+}
+
+ReadCalls::Call* ReadCalls::find_call(pid_t thread, uint64_t id) {
+  const auto entry = calls_.find(thread);
+  return entry != calls_.end() && entry->second.id == id ? &entry->second : nullptr;
+}
+
+std::shared_ptr<void> ReadCalls::begin_checks() {
+  if (check_user_count_++ == 0) checks_.spawn(check_calls_periodically());
+  return {nullptr, [self = shared_from_this()](void*) {
+            if (--self->check_user_count_ == 0) self->checks_.cancel();
+          }};
+}
+
+Task<> ReadCalls::check_calls_periodically() {
+  for (Duration interval = kMinCheckInterval;; interval = std::min(interval * 5 / 4, kMaxCheckInterval)) {
+    const uint64_t check_number = ++started_check_count_;
+    bool has_blocked_call = false;
+    for (const auto& [thread, call] : std::map(calls_)) {
+      const bool is_runnable = get_thread_status(thread).state == ThreadStatus::State::kRunnable;
+      if (call.has_reply && co_await has_call_ended(thread, call)) {
+        if (find_call(thread, call.id) != nullptr) remove_call(thread);
+      } else {
+        has_blocked_call |= !is_runnable;
+      }
+    }
+    if (has_blocked_call) {
+      last_blocked_check_number_ = check_number;
+      changed_.notify_all();
+    }
+    co_await sleep_for(interval);
+  }
+}
+
+Task<bool> ReadCalls::has_call_ended(pid_t thread, Call call) {
+  using enum ThreadStatus::State;
+  const ThreadStatus status = get_thread_status(thread);
+  if (status.state == kExited) co_return true;
+  const auto has_ended = std::make_shared<std::optional<bool>>();
+  co_await notifier_.run_function([has_ended, thread, inode = inode_, read_count = call.read_count] {
+    *has_ended = inspect_call_end(thread, inode, read_count);
+  });
+  if (*has_ended) co_return **has_ended;
+  // A call sleeps interruptibly only for its own READ, which can still be in the kernel's queue.
+  if (status.state == kSleeping) co_await channel_.wait_for_queued_requests(inode_);
+  Call* current = find_call(thread, call.id);
+  if (current == nullptr) co_return true;
+  if (status.state == kSleeping) co_return current->started_request_count == call.finished_request_count;
+  if (status.state != kRunnable) co_return false;
+  if (!current->initial_cpu_time) current->initial_cpu_time = status.cpu_time;
+  co_return status.cpu_time - *current->initial_cpu_time > get_max_cpu_time(tail_.size);
+}
+
+}  // namespace dcfs::fuse
