@@ -338,8 +338,8 @@ Task<Status> SplitIoTracker::complete_last_block(Split& split, FileHandle handle
   split.call.may_continue = split.call.will_continue = false;
   DCFS_CO_ASSIGN_OR_RETURN(
       const Buffer rest,
-      co_await (call.will_continue ? in_flight_request.read_next_bytes_(align_up(end, kBlockSize) - end)
-                                   : wait_for_next_part(handle, in_flight_request, call)));
+      co_await (in_flight_request.read_next_bytes_ ? in_flight_request.read_next_bytes_(align_up(end, kBlockSize) - end)
+                                                   : wait_for_next_part(handle, in_flight_request, call)));
   if (!rest.empty()) DCFS_CO_RETURN_IF_ERROR(co_await split.write->reserve(rest.size(), /*locked_length=*/rest.size()));
   DCFS_CO_RETURN_IF_ERROR(co_await split.write_part(flatten_chain({head, rest}), options, /*ends_request=*/true));
   split.offset = end;
@@ -495,7 +495,7 @@ void SplitIoTracker::store_split(const Key& key, std::unique_ptr<Split> split, I
   if (!is_latest(in_flight_request) && !is_append && !split->call.will_continue) return;
   std::unique_ptr<Split>& stored = splits_[key];
   if (stored && stored->call.will_continue && !split->call.will_continue) return;
-  if (split->range_lock.is_active())
+  if (split->range_lock.is_active() || (key.is_write && !split->call.will_continue))
     timers_.spawn(erase_split_after_call(key, split->request_id, split->call, in_flight_request.range_.get_length()));
   if (is_append || (key.is_write && split->request_range.end % kBlockSize != 0)) {
     split->write_record = unfinished_writes_.add_write({key.inode, key.thread_id, key.handle, split->request_range.end,

@@ -6,6 +6,7 @@
 #include "client/upgrade/restart_log.h"
 #include "common/scope_exit.h"
 #include "fuse/coherence/caller.h"
+#include "fuse/coherence/splice_sources.h"
 #include "fuse/operations/allocation_check.h"
 #include "fuse/operations/authorizer.h"
 #include "fuse/operations/range_copy.h"
@@ -302,6 +303,15 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
     call.has_max_length = co_await is_blocked_before_next_part(
         transfer, payload.data, [&] { return !state_.split_io_tracker.is_latest(in_flight_request); },
         inspection_workers_);
+  }
+  if (!is_append && call.may_continue && !call.will_continue && state_.split_io_tracker.is_latest(in_flight_request)) {
+    const auto pending_request = state_.split_io_tracker.record_pending_request(transfer.inode, transfer.thread_id);
+    if (const std::optional<Buffer> next_bytes =
+            co_await read_next_spliced_bytes(file_system_, state_, transfer, payload.data, inspection_workers_)) {
+      call.may_continue = call.has_max_length = !next_bytes->empty();
+      in_flight_request.set_next_bytes_reader(
+          [bytes = *next_bytes](uint64_t) -> Task<Result<Buffer>> { co_return bytes; });
+    }
   }
   if (call.will_continue)
     in_flight_request.set_next_bytes_reader(std::bind_front(&FileOperations::fetch_next_bytes, this, transfer));

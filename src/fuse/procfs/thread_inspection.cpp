@@ -353,11 +353,12 @@ bool may_access_memory(uint64_t thread_id, uint64_t address, bool is_written) {
 }
 
 // The kernel advances the file position only when the call returns.
-std::optional<uint64_t> get_call_offset(uint64_t thread_id, const TransferCall& call, InodeId inode) {
+std::optional<uint64_t> get_call_offset(uint64_t thread_id, const TransferCall& call, std::optional<InodeId> inode) {
   const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", call.descriptor));
   const char* position = find_field(text, "pos:");
   const char* inode_number = find_field(text, "\nino:");  // From Linux 5.14.
-  if (position == nullptr || (inode_number != nullptr && parse_decimal(inode_number) != to_inode_number(inode)))
+  if (position == nullptr ||
+      (inode && inode_number != nullptr && parse_decimal(inode_number) != to_inode_number(*inode)))
     return std::nullopt;
   return call.offset.value_or(parse_decimal(position));
 }

@@ -141,6 +141,6 @@ std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const Tr
 // False if the thread's memory map shows that the kernel cannot read `address`, or cannot write it.
 bool may_access_memory(uint64_t thread_id, uint64_t address, bool is_written);
 // Returns the file offset at which the call began, or nothing if it is not on `inode`. Meaningless for an append.
-std::optional<uint64_t> get_call_offset(uint64_t thread_id, const TransferCall& call, InodeId inode);
+std::optional<uint64_t> get_call_offset(uint64_t thread_id, const TransferCall& call, std::optional<InodeId> inode);
 
 }  // namespace dcfs::fuse

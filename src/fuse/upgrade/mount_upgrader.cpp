@@ -67,6 +67,8 @@ Task<Status> MountUpgrader::run_upgrade(UniqueDescriptor executable) {
   const auto make_timeout_error = [](std::string_view step, Duration timeout) {
     return make_error(ErrorCode::kTimeout, "timeout after {}: {}", format_duration(timeout), step);
   };
+  gate_.track_lookups();
+  const client::ScopeExit open_gate([this] { gate_.open(); });
   const std::optional<Status> dry_run_status = co_await run_with_deadline(
       run_dry_run(executable.get(), {.lineage_id = options_.lineage_id, .channel = channel_.get_state()}),
       get_time() + options_.dry_run_timeout);
@@ -75,8 +77,7 @@ Task<Status> MountUpgrader::run_upgrade(UniqueDescriptor executable) {
 
   const TimePoint deadline = get_time() + options_.quiescence_timeout;
   SyncDevice* sync_device = channel_.get_sync_device();
-  const client::ScopeExit resume_requests([&] {
-    gate_.open();
+  const client::ScopeExit resume_syncs([&] {
     if (sync_device != nullptr) sync_device->resume();
   });
   if (sync_device != nullptr) {

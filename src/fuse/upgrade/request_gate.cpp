@@ -1,6 +1,7 @@
 #include "fuse/upgrade/request_gate.h"
 
 #include <algorithm>
+#include <array>
 
 namespace dcfs::fuse {
 namespace {
@@ -8,6 +9,11 @@ namespace {
 // Much shorter than the time for which a split call waits for its next request.
 constexpr Duration kPollInterval = 1ms;
 constexpr size_t kMaxDeferredByteCount = 256 * kMiB;
+// The longest sequence is that of a truncating open: GETATTR, OPEN, GETXATTR and SETATTR.
+constexpr int kMaxFollowUpCount = 4;
+constexpr auto kFollowUpOpcodes =
+    std::to_array<uint32_t>({FUSE_GETATTR, FUSE_SETATTR, FUSE_OPEN, FUSE_OPENDIR, FUSE_READLINK, FUSE_GETXATTR,
+                             FUSE_LISTXATTR, FUSE_SETXATTR, FUSE_REMOVEXATTR, FUSE_STATFS});
 
 uint64_t get_interrupted_id(std::string_view request) {
   return read_request_field<fuse_interrupt_in>(request, sizeof(fuse_in_header)).unique;
@@ -47,6 +53,17 @@ void RequestGate::close() {
   }
 }
 
+void RequestGate::open() {
+  is_closed_ = false;
+  follow_up_counts_.reset();
+}
+
+bool RequestGate::follows_lookup(const fuse_in_header& request) const {
+  return follow_up_counts_ && follow_up_counts_->contains(request.pid) &&
+         follow_up_counts_->at(request.pid) < kMaxFollowUpCount &&
+         std::ranges::count(kFollowUpOpcodes, request.opcode) > 0;
+}
+
 bool RequestGate::is_full() const { return deferred_byte_count_ >= kMaxDeferredByteCount; }
 
 bool RequestGate::may_pass(std::string_view request, bool is_batch) const {
@@ -68,7 +85,7 @@ bool RequestGate::may_pass(std::string_view request, bool is_batch) const {
     case FUSE_INTERRUPT:
       return !has_deferred_request([&](const auto& other) { return other.unique == get_interrupted_id(request); });
     default:
-      if (is_batch || (header.opcode == FUSE_WRITE && is_write_back(request))) return true;
+      if (is_batch || follows_lookup(header) || (header.opcode == FUSE_WRITE && is_write_back(request))) return true;
       return is_urgent_(header) && !has_deferred_request([&](const auto& other) {
                // The mount's own REMOVEXATTR must show that all earlier writes have been dispatched.
                const bool is_write_before_barrier = header.opcode == FUSE_REMOVEXATTR && other.opcode == FUSE_WRITE;
@@ -87,6 +104,14 @@ void RequestGate::record_dispatch(std::string_view request) {
   const auto header = read_request_field<fuse_in_header>(request);
   if (header.opcode == FUSE_SETLKW) lock_waits_[header.unique] = {std::string(request)};
   if (header.opcode == FUSE_INTERRUPT) lock_waits_.erase(get_interrupted_id(request));
+  if (!follow_up_counts_ || header.pid == 0) return;
+  if (header.opcode == FUSE_LOOKUP) {
+    (*follow_up_counts_)[header.pid] = 0;
+  } else if (follows_lookup(header)) {
+    ++follow_up_counts_->at(header.pid);
+  } else {
+    follow_up_counts_->erase(header.pid);
+  }
 }
 
 void RequestGate::dispatch_deferred_requests(bool is_batch) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <list>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "runtime/async/task_scope.h"
@@ -29,8 +30,11 @@ class RequestGate {
   // For each reply. If it returns true, the caller must not send the reply.
   bool try_suppress_reply(const fuse_out_header& reply);
 
+  // Until open(), the requests that follow a LOOKUP in its system call pass. Another client can replace that inode at
+  // any time, and the kernel repeats the call only once.
+  void track_lookups() { follow_up_counts_.emplace(); }
   void close();
-  void open() { is_closed_ = false; }
+  void open();
   // Dispatches the deferred requests, except lock waits. The kernel may have locked a page or an inode for one of them,
   // which an operation in progress needs.
   void dispatch_batch() { dispatch_deferred_requests(/*is_batch=*/true); }
@@ -45,6 +49,7 @@ class RequestGate {
   };
 
   bool may_pass(std::string_view request, bool is_batch) const;
+  bool follows_lookup(const fuse_in_header& request) const;
   void defer_request(std::string request);
   void record_dispatch(std::string_view request);
   void dispatch_deferred_requests(bool is_batch);
@@ -56,6 +61,7 @@ class RequestGate {
   std::list<std::string> deferred_requests_;  // In the order of arrival.
   size_t deferred_byte_count_ = 0;
   std::map<uint64_t, LockWait> lock_waits_;  // In progress and not interrupted by the kernel, by request id.
+  std::optional<std::map<uint32_t, int>> follow_up_counts_;  // By thread id, since its last LOOKUP.
   TaskScope tasks_;
 };
 

@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import MIB, kill_processes, wait_until
+from harness import MIB, kill_processes, make_data, wait_until
 from io_uring import Ring
 from system_calls import (
     BLOCK_SIZE,
@@ -29,6 +29,7 @@ from system_calls import (
 )
 from test_asynchronous_appends import pause_mount
 from test_mapping_races import requires_x86_64
+from test_mappings import repeat_for
 
 MAP_FIXED = 0x10
 OFFSET = 100
@@ -428,6 +429,63 @@ def test_a_stalled_asynchronous_read_of_small_vectors_returns_no_torn_block(clus
     ):
         os.write(writer, b"x" * FILE_SIZE)
     assert call.result() == -errno.EIO or find_torn_block(b"o" * OFFSET + buffer.mapping[:]) is None
+
+
+def copy_with_sendfile(source, target, length):
+    os.lseek(target, OFFSET, os.SEEK_SET)
+    return os.sendfile(target, source, 0, length)
+
+
+def copy_with_copy_file_range(source, target, length):
+    return os.copy_file_range(source, target, length, 0, OFFSET)
+
+
+@requires_root
+@pytest.mark.parametrize("copy", [copy_with_sendfile, copy_with_copy_file_range])
+def test_an_unaligned_copy_writes_exactly_its_range(paths, copy):
+    data = make_data(256 * 1024, seed=1)
+    paths[0].with_name("source").write_bytes(data)
+    with (
+        open_descriptor(paths[0].with_name("source"), os.O_RDONLY) as source,
+        open_descriptor(paths[0], os.O_WRONLY) as target,
+    ):
+        for length in (64 * 1024, 64 * 1024 + 1, 200_000, 256 * 1024, MIB):
+            assert copy(source, target, length) == len(data[:length])
+            assert paths[1].read_bytes() == (b"o" * OFFSET + data[:length]).ljust(FILE_SIZE, b"o")
+            paths[1].write_bytes(b"o" * FILE_SIZE)
+
+
+@requires_root
+@pytest.mark.parametrize(("copy", "is_source_local"), [(copy_with_sendfile, True), (copy_with_copy_file_range, False)])
+def test_an_unaligned_copy_beside_another_writer_tears_no_block(paths, tmp_path, copy, is_source_local):
+    sources = [(tmp_path if is_source_local else paths[0].parent) / letter for letter in "ab"]
+    for source in sources:
+        source.write_bytes(source.name.encode() * FILE_SIZE)
+    os.truncate(paths[0], 12 * MIB)
+
+    def copy_sources():
+        with open_descriptor(paths[0], os.O_WRONLY) as target:
+            for _, path in zip(repeat_for(4), itertools.cycle(sources)):
+                with open_descriptor(path, os.O_RDONLY) as source:
+                    assert copy(source, target, FILE_SIZE) == FILE_SIZE
+
+    def write_other_block():
+        with open_descriptor(paths[0], os.O_WRONLY) as target:
+            for _ in repeat_for(4):
+                os.pwrite(target, bytes(BLOCK_SIZE), 4 * MIB)
+
+    def load_other_pages():
+        with open(paths[1], "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+            for _ in repeat_for(4):
+                assert not any(mapping[8 * MIB :: BLOCK_SIZE])
+                time.sleep(0.01)
+
+    def check_blocks():
+        with open_descriptor(paths[1], os.O_RDONLY) as descriptor:
+            for _ in repeat_for(4):
+                assert find_torn_block(os.pread(descriptor, FILE_SIZE, 0)[BLOCK_SIZE:]) is None
+
+    run_in_children(lambda function: function(), zip([copy_sources, write_other_block, load_other_pages, check_blocks]))
 
 
 def test_a_mapping_by_another_thread_blocks_no_unaligned_write(paths):

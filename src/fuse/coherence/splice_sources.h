@@ -1,0 +1,17 @@
+#pragma once
+
+#include "fuse/coherence/call_classifier.h"
+#include "fuse/coherence/mount_state.h"
+
+namespace dcfs::fuse {
+
+// The kernel executes sendfile(2), and each copy_file_range(2) that the mount declines, as one write call for each
+// 64 KiB. It releases the inode's lock between them, so a lock on the split block could wait for the next writer, and
+// that writer for the block. The mount therefore takes the rest of the block from the call's source file.
+//
+// Returns the bytes that the call writes between the end of `transfer` and the end of that block. They are empty if
+// `transfer` is its last request. Returns nothing for any other call, and if they are unknown.
+Task<std::optional<Buffer>> read_next_spliced_bytes(FileSystem& file_system, MountState& state, Transfer transfer,
+                                                    Buffer payload, Semaphore& workers);
+
+}  // namespace dcfs::fuse
