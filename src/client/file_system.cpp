@@ -228,8 +228,10 @@ Task<Result<proto::Attributes>> FileSystem::create_inode(InodeId directory, std:
 
 Task<Result<proto::Attributes>> FileSystem::link(InodeId inode, InodeId directory, std::string name,
                                                  proto::Preconditions preconditions, Caller caller) {
-  co_return co_await components_->files.overlay_attributes(co_await components_->metadata.link(
-      inode, directory, name, preconditions, components_->make_guard(std::move(caller))));
+  co_return co_await components_->files.overlay_attributes(
+      co_await components_->metadata.link(inode, directory, name, preconditions,
+                                          components_->make_guard(std::move(caller))),
+      RemoteWrites::kIncluded);
 }
 
 Task<Status> FileSystem::remove(InodeId directory, std::string name, bool is_directory,

@@ -48,7 +48,7 @@ Task<Result<proto::Attributes>> OpenFileTable::lookup(InodeId directory, std::st
   const TimePoint start_time = get_time();
   const ScopeExit end_lookup([this, entry = running_lookups_.insert(start_time)] { running_lookups_.erase(entry); });
   Result<proto::Attributes> attributes =
-      co_await overlay_attributes(co_await context_.metadata.lookup(directory, name, remote_writes));
+      co_await overlay_attributes(co_await context_.metadata.lookup(directory, name, remote_writes), remote_writes);
   if (attributes.is_ok() && S_ISREG(attributes->mode())) {
     if (recent_lookups_.size() == kMaxRecentLookupCount) recent_lookups_.pop_front();
     recent_lookups_.push_back({attributes->inode_id(), attributes->mode(), start_time, get_time()});
@@ -191,7 +191,7 @@ Task<Result<proto::Attributes>> OpenFileTable::get_attributes(InodeId inode, Rem
   const FileSize initial_size = file ? file->size_watch.get_known_size() : FileSize();
   DCFS_CO_ASSIGN_OR_RETURN(
       proto::Attributes attributes,
-      co_await overlay_attributes(co_await context_.metadata.get_attributes(inode, remote_writes)));
+      co_await overlay_attributes(co_await context_.metadata.get_attributes(inode, remote_writes), remote_writes));
   // The attributes include every size that was known before the request, unless its writes were lost.
   if (file && file->size_watch.get_known_size() == initial_size) {
     file->size_watch.set_exact_size(FileSize::from_proto(attributes));
@@ -233,11 +233,12 @@ bool OpenFileTable::try_overlay_attributes(proto::Attributes& attributes) const 
   return true;
 }
 
-Task<Result<proto::Attributes>> OpenFileTable::overlay_attributes(Result<proto::Attributes> attributes) {
+Task<Result<proto::Attributes>> OpenFileTable::overlay_attributes(Result<proto::Attributes> attributes,
+                                                                  RemoteWrites remote_writes) {
   while (attributes.is_ok() && !try_overlay_attributes(*attributes)) {
     const std::shared_ptr<OpenFile> file = find_file(attributes->inode_id());
     DCFS_CO_RETURN_IF_ERROR(co_await file->wait_until_overlay_allowed());
-    attributes = co_await context_.metadata.get_attributes(file->inode);
+    attributes = co_await context_.metadata.get_attributes(file->inode, remote_writes);
   }
   co_return attributes;
 }

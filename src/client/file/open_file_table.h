@@ -44,8 +44,9 @@ class OpenFileTable {
   Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request, MutationGuard guard);
   // Adds the effect of buffered writes to attributes that have only just been read. Returns false if it cannot now.
   bool try_overlay_attributes(proto::Attributes& attributes) const;
-  // Like try_overlay_attributes(), but reads the attributes again when it has to wait.
-  Task<Result<proto::Attributes>> overlay_attributes(Result<proto::Attributes> attributes);
+  // Like try_overlay_attributes(), but reads the attributes again when it has to wait, with the `remote_writes` of
+  // the first query. A recall can wait for a query that ignores them.
+  Task<Result<proto::Attributes>> overlay_attributes(Result<proto::Attributes> attributes, RemoteWrites remote_writes);
 
   void answer_recall(const proto::Recall& recall);
   void handle_read_lease_loss(ShardId shard);

@@ -26,7 +26,7 @@ from system_calls import (
     run_in_child,
     transfer_asynchronously,
 )
-from test_mappings import repeat_for
+from test_mappings import map_file, repeat_for, run_concurrently
 
 requires_x86_64 = pytest.mark.skipif(platform.machine() != "x86_64", reason="uses the system call numbers of x86-64")
 
@@ -49,6 +49,32 @@ def repeat_in_child(function, niceness=0):
     finally:
         process.kill()
         process.join()
+
+
+def test_a_stat_beside_stores_and_time_changes_on_another_mount_fences_no_mount(mounts):
+    first, second = mounts
+    with open(first / "file", "wb") as file:
+        file.truncate(256 * BLOCK_SIZE)
+
+    def write_and_stat():
+        with open_descriptor(first / "file", os.O_WRONLY) as descriptor:
+            for _ in repeat_for(3):
+                os.pwrite(descriptor, b"a", 128 * BLOCK_SIZE)
+                start_time = time.monotonic()
+                (first / "file").stat()
+                assert time.monotonic() - start_time < 20  # The timeout of a recall.
+
+    def write_and_store():
+        with map_file(second / "file") as (descriptor, mapping):
+            for count in repeat_for(3):
+                os.pwrite(descriptor, b"b", 2 * BLOCK_SIZE)
+                os.utime(descriptor)
+                mapping[BLOCK_SIZE] = count % 256
+                time.sleep(0.0005)
+            assert (first / "file").read_bytes()[BLOCK_SIZE] == mapping[BLOCK_SIZE] == count % 256
+            os.fsync(descriptor)
+
+    run_concurrently(write_and_stat, write_and_store)
 
 
 def test_an_attribute_change_that_returns_late_discards_no_store(mounts):
