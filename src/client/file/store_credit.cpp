@@ -6,6 +6,8 @@ namespace {
 // The kernel reports no eviction, so without a limit, the loads of a large data set would reserve all free space. By
 // default, it lets about 0.2% of the memory become dirty pages of one FUSE mount.
 constexpr uint64_t kMaxReservedLength = kGiB;
+// The limit while other writers lack space. It holds the reads for all pages that one instruction needs.
+constexpr uint64_t kMaxContendedLength = 4 * kMiB;
 constexpr Duration kReleaseInterval = 250ms;
 // A page fault must not wait for the election of a manager.
 constexpr Duration kManagerTimeout = 500ms;
@@ -16,15 +18,15 @@ constexpr Duration kMaxWriteBackDelay = 1s;
 }  // namespace
 
 Task<Result<StoreCredit::Increment>> StoreCredit::reserve_for_read(uint64_t length) {
+  // Otherwise a fast reader would reuse its credit before the timer could return any.
+  if (reserved_length_ > kMaxContendedLength && scheduler_.is_space_exhausted()) co_await drain_pages();
   if (reserved_length_ >= kMaxReservedLength) co_return Increment();
   Increment increment{.reservation = {}, .length = length};
   std::optional<Status> status = co_await run_with_deadline(
       scheduler_.reserve_space(length, get_time(), increment.reservation), get_time() + kManagerTimeout);
   if (status && status->get_code() == ErrorCode::kNoSpace) {
     // The space for the pages that have only been loaded may suffice.
-    is_draining_ = true;
-    co_await pages_.invalidate_writable_pages();
-    release_excess();
+    co_await drain_pages();
     status = co_await scheduler_.reserve_space(length, get_time() + kMaxReadDelay, increment.reservation);
     DCFS_CO_RETURN_IF_ERROR(*status);
   }
@@ -69,6 +71,12 @@ void StoreCredit::start_recovery() {
     if ((co_await scheduler_.reserve_space(length, TimePoint::max(), increment.reservation)).is_ok())
       add_increment(std::move(increment));
   });
+}
+
+Task<> StoreCredit::drain_pages() {
+  is_draining_ = true;
+  co_await pages_.invalidate_writable_pages();
+  release_excess();
 }
 
 void StoreCredit::start_draining() {

@@ -31,6 +31,7 @@ class StoreCredit {
   void release_excess();
 
  private:
+  Task<> drain_pages();
   void start_draining();
   Task<> release_excess_periodically();
 

@@ -100,8 +100,13 @@ void SpaceLedger::grant_write(const Request& request, uint64_t held_bytes, Acqui
   // Waiting clients that each got too little could use none of it.
   if (available_bytes >= request.needed_bytes()) {
     response.set_granted_bytes(std::min(request.requested_bytes(), available_bytes));
+  } else if (request.blocked_ms() >= timeouts::kStallTimeout / 1ms && !lacks_space(request)) {
+    contention_end_time_ = get_time() + options_.spare_credit_term;
   }
-  response.set_max_spare_bytes(unreserved_bytes / (credits_.size() + kAnticipatedClientCount));
+  const uint64_t share_bytes = unreserved_bytes / (credits_.size() + kAnticipatedClientCount);
+  // A mount keeps the reservation for its writable pages until it may have no spare credit.
+  const bool must_release = get_time() < contention_end_time_ && request.reserved_bytes() > share_bytes;
+  response.set_max_spare_bytes(must_release ? 0 : share_bytes);
   if (is_early) early_granted_bytes_ += response.granted_bytes();
 }
 

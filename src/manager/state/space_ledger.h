@@ -91,6 +91,7 @@ class SpaceLedger {
 
   const SpaceLedgerOptions options_;
   const TimePoint declaration_deadline_;  // By then the writers have declared what an earlier leader granted.
+  TimePoint contention_end_time_ = TimePoint::min();  // Until then, a write counts as blocked by reservations.
   FreeSpace free_space_;
   std::map<uint64_t, Credit> credits_;      // By client id.
   std::deque<TimedBytes> recent_stores_;    // Until heartbeats are sure to include them.

@@ -2,7 +2,9 @@
 
 import contextlib
 import errno
+import multiprocessing
 import os
+import time
 
 import pytest
 from harness import MIB
@@ -70,3 +72,30 @@ def test_stores_that_fill_the_cluster_survive(small_cluster):
         mapping.flush()
     assert 64 * MIB < stored_size < size
     assert (small_cluster.mount() / "file").read_bytes().count(b"s") == stored_size
+
+
+@pytest.mark.parametrize("keeps_loading", [False, True])
+def test_the_credit_for_loaded_pages_blocks_no_other_writer(small_cluster, keeps_loading):
+    mount, other = small_cluster.mount(), small_cluster.mount()
+    statistics = os.statvfs(mount)
+    size = statistics.f_bavail * statistics.f_frsize * 2 // 5 // MIB * MIB
+    (mount / "data").write_bytes(bytes(size))
+    context = multiprocessing.get_context("fork")
+    has_loaded = context.Event()
+
+    def load_pages():
+        with map_file(mount / "data") as (_, mapping):
+            while True:
+                assert not any(mapping[::4096])
+                has_loaded.set()
+                time.sleep(0.01 if keeps_loading else 1000)
+
+    reader = context.Process(target=load_pages)
+    reader.start()
+    try:
+        assert has_loaded.wait(60)
+        (other / "output").write_bytes(bytes(size))
+        assert reader.is_alive()
+    finally:
+        reader.kill()
+        reader.join()
