@@ -22,6 +22,14 @@
 
 namespace dcfs::metadata {
 
+class LockWaiter;
+
+// Of a request for a lock that has just expired.
+struct KeptQueuePosition {
+  std::shared_ptr<LockWaiter> waiter;
+  TimePoint expiry_time;
+};
+
 struct StripeRangeGrant {
   StripeId first_id = 0;
   SessionId session_id = 0;
@@ -92,6 +100,7 @@ struct Leadership {
   ClaimTable claims;
   // By store key, and taken before any claim: entry keys in ascending order, then one outcome or transaction key.
   KeyedMutex key_mutex;
+  std::map<std::string, KeptQueuePosition> kept_queue_positions;  // By lock queue, session and owner.
 
   std::map<InodeId, proto::OrphanRecord> orphans;
   std::set<InodeId> new_orphan_ids;  // log_orphan_holders() has not processed these.

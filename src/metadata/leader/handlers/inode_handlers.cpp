@@ -3,6 +3,7 @@
 #include "common/timeouts.h"
 #include "metadata/leader/access/root_squash.h"
 #include "metadata/leader/handlers/handlers.h"
+#include "metadata/leader/handlers/lock_queue.h"
 #include "metadata/leader/handlers/participant.h"
 #include "metadata/leader/mutation.h"
 #include "metadata/leader/recall.h"
@@ -156,50 +157,25 @@ Task<std::optional<proto::HeldLock>> wait_for_lock(Leadership& leadership, const
   }
 }
 
-// Requests for equal locks on an inode form a queue, so that a release wakes only its head. Returns once the request is
-// the head, with the guard of the queue, or without one if it need not wait or `deadline` has passed.
-Task<std::optional<KeyedMutex::Guard>> wait_in_lock_queue(Leadership& leadership,
-                                                          const proto::SetLock::Request& request, TimePoint deadline) {
-  const proto::FileLock& lock = request.lock();
-  const auto has_conflict = [&](SessionId session_id) {
-    return find_conflicting_lock(leadership.get_state(), request.inode_id(), session_id, lock).has_value();
-  };
-  if (get_time() >= deadline || lock.type() == proto::FileLock::UNLOCKED) co_return std::nullopt;
-  // The owner's own locks may be what blocks the head.
-  const auto may_overtake = [&] { return !has_conflict(request.header().session_id()) && has_conflict(0); };
-  const std::string key = make_key(Table::kLocks, request.inode_id()) +
-                          fmt::format("{} {} {} {}", lock.is_flock(), static_cast<int>(lock.type()),
-                                      lock.range().begin(), lock.range().end());
-  std::optional<KeyedMutex::Guard> guard = leadership.key_mutex.try_lock(key);
-  if (guard) co_return guard;
-  Condition locked;
-  TaskScope scope;
-  scope.spawn([&]() -> Task<> {
-    guard.emplace(co_await leadership.key_mutex.lock(key));
-    locked.notify_all();
-  });
-  while (!guard && get_time() < deadline && !may_overtake())
-    co_await locked.wait_until(std::min(deadline, get_time() + timeouts::kRetryDelay));
-  co_return guard;
-}
-
 Task<Result<proto::Outcome>> try_set_lock(Leadership& leadership, const proto::SetLock::Request& request,
                                           TimePoint deadline) {
-  std::optional<KeyedMutex::Guard> queue_guard = co_await wait_in_lock_queue(leadership, request, deadline);
-  co_await wait_for_lock(leadership, request, deadline);
+  const std::shared_ptr<LockWaiter> waiter = co_await wait_in_lock_queue(leadership, request, deadline);
+  const bool has_conflict = (co_await wait_for_lock(leadership, request, deadline)).has_value();
   TaskScope scope;
-  // The next waiter must see the outcome, but must not wait long for a confirmation from this one's client.
-  if (request.lock().type() != proto::FileLock::EXCLUSIVE) queue_guard.reset();
-  if (queue_guard) {
+  if (waiter && !has_conflict) {
+    // The next waiter must see the outcome, but must not wait long for a confirmation from this one's client.
+    if (request.lock().type() != proto::FileLock::EXCLUSIVE) waiter->leave_queue();
     scope.spawn([&]() -> Task<> {
       co_await sleep_for(timeouts::kMinSilenceTimeout);
-      queue_guard.reset();
+      waiter->leave_queue();
     });
   }
   proto::ShardCommand command = make_command(request.header());
   *command.mutable_set_lock() = request;
   if (get_time() >= deadline) command.mutable_set_lock()->clear_wait_ms();
-  co_return co_await leadership.propose(std::move(command));
+  Result<proto::Outcome> outcome = co_await leadership.propose(std::move(command));
+  if (waiter && outcome.is_ok() && outcome->has_conflict()) keep_queue_position(leadership, request, waiter);
+  co_return outcome;
 }
 
 proto::LockWaitChain find_holder_chain(const Leadership& leadership, const proto::SetLock::Request& request) {

@@ -499,6 +499,34 @@ TEST_F(MetadataLeaseTest, EachLockWaiterCostsAConstantNumberOfLogEntries) {
   EXPECT_LT(get_log_index() - first_index, 4 * kWaiterCount);
 }
 
+TEST_F(MetadataLeaseTest, AWaiterWithShortRequestsGetsItsTurnAtALock) {
+  constexpr std::array<uint32_t, 4> kWaitMilliseconds = {10'000, 10'000, 10'000, 250};
+  std::array<int, kWaitMilliseconds.size()> turn_counts{};
+  size_t finished_count = 0;
+  const TimePoint end_time = get_simulator().get_time() + 12s;
+  for (size_t index = 0; index < turn_counts.size(); ++index) {
+    second.spawn([&, index]() -> Task<> {
+      proto::SetLock::Request request;
+      request.set_inode_id(file_id);
+      request.set_wait_ms(kWaitMilliseconds[index]);
+      request.mutable_lock()->set_is_flock(true);
+      request.mutable_lock()->set_owner(index + 1);
+      while (get_time() < end_time) {
+        request.mutable_lock()->set_type(proto::FileLock::EXCLUSIVE);
+        if ((co_await second.send<proto::SetLock>(file_id, request))->has_conflict()) continue;
+        ++turn_counts[index];
+        co_await sleep_for(300ms);
+        request.mutable_lock()->set_type(proto::FileLock::UNLOCKED);
+        EXPECT_TRUE((co_await second.send<proto::SetLock>(file_id, request)).is_ok());
+        co_await sleep_for(50ms);
+      }
+      ++finished_count;
+    });
+  }
+  ASSERT_TRUE(get_simulator().run_until([&] { return finished_count == turn_counts.size(); }, 30s));
+  EXPECT_GE(turn_counts.back(), turn_counts.front() - 1);
+}
+
 TEST_F(MetadataLeaseTest, TheUpgradeOfASharedLockOvertakesAWaiterThatItBlocks) {
   const auto start_record_lock = [&](uint64_t owner, proto::FileLock::Type type) {
     proto::SetLock::Request request;
