@@ -73,7 +73,9 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     transfer(state.nodes, state.renames, state.sizes, state.ownerships, state.truncation_guard, state.split_io_tracker,
              *state.lock_attribution, server.locks_, server.names_.value().link_removals_, server.directories_.value(),
              server.files_.value(), state.nested_mounts);
-    if (is_loading()) start_tasks(server);
+    if (!is_loading()) return;
+    complete_restart_log(state);
+    start_tasks(server);
   }
 
   void transfer_record(DirectoryNodes& nodes) {
@@ -185,6 +187,13 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
   }
 
  private:
+  // A mount of release 0.4 has logged only a part of this, and its log outlasts every upgrade.
+  static void complete_restart_log(MountState& state) {
+    for (const auto& [id, node] : state.ownerships.nodes_) state.ownerships.update_restart_record(id, node);
+    for (const auto& [key, process_id] : state.lock_attribution->later_openers_)
+      state.lock_attribution->record_open_after_loss(key.first, key.second, process_id);
+  }
+
   static CachedSizes::File& add_file_of_unknown_size(CachedSizes& sizes, InodeId inode) {
     CachedSizes::File& file = *sizes.files_.try_emplace(inode, std::make_shared<CachedSizes::File>(0)).first->second;
     file.max_size = kMaxFileSize;

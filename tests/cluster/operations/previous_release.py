@@ -13,6 +13,8 @@ import pytest
 from harness import DCFS, MIB, run_command, wait_until
 from system_calls import FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_range, open_descriptor, run_in_children
 from test_mappings import repeat_for
+from test_mount_restart import crash_and_restart
+from test_mount_upgrade import upgrade_mount
 from test_upgrade import get_upgrade_status, make_restart_command
 from training_job import check_checkpoint, run_training_job, write_checkpoint
 
@@ -172,3 +174,19 @@ def test_a_punch_beside_another_writer_fails_no_page_fault(cluster):
                 time.sleep(0.0001)
 
     run_in_children(lambda function: function(), [[punch_holes], [write_bytes]] + [[load_pages]] * 4)
+
+
+def test_a_removed_inode_keeps_its_attributes_after_an_upgrade_and_a_crash_of_its_mount(cluster):
+    if "--upgrade" not in run_command(PREVIOUS_DCFS, "mount", "--help").stdout:
+        pytest.skip("a mount of that release cannot be upgraded in place")
+    cluster.restarts_mounts = True
+    mount, other = mount_previous_release(cluster), cluster.mount()
+    (mount / "file").write_bytes(b"12345")
+    with open_descriptor(mount / "file", os.O_PATH) as descriptor:
+        expected = os.fstat(descriptor)
+        upgrade_mount(mount)
+        crash_and_restart(mount)
+        (other / "file").unlink()
+        time.sleep(4)
+        actual = os.fstat(descriptor)
+    assert (actual.st_size, actual.st_mtime_ns) == (expected.st_size, expected.st_mtime_ns)
