@@ -238,6 +238,13 @@ Task<bool> is_in_syncfs(uint64_t thread_id, Semaphore& workers) {
   return is_in_call(thread_id, kNumbers, workers);
 }
 
+Task<bool> may_be_removing_attribute(uint64_t thread_id, Semaphore& workers) {
+  constexpr int64_t kRemovexattrat = 466;  // Since Linux 6.13, on every architecture.
+  static constexpr std::array<int64_t, 4> kNumbers{SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr, kRemovexattrat};
+  const std::optional<SystemCall> call = co_await wait_for_system_call(thread_id, workers);
+  co_return !call || std::ranges::count(kNumbers, call->number) > 0;
+}
+
 Task<bool> may_be_renaming(uint64_t thread_id, std::string source_name, std::string target_name, Semaphore& workers) {
   const std::optional<SystemCall> call = co_await wait_for_system_call(thread_id, workers);
   const auto arguments = call ? get_rename_arguments(*call) : std::nullopt;

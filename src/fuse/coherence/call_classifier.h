@@ -64,6 +64,8 @@ Task<bool> is_submitting_io(uint64_t thread_id, Semaphore& workers);
 Task<bool> is_in_syncfs(uint64_t thread_id, Semaphore& workers);
 // The same for umount(2).
 Task<bool> is_in_unmount(uint64_t thread_id, Semaphore& workers);
+// False if the thread is known to be in another call than removexattr(2) and its variants.
+Task<bool> may_be_removing_attribute(uint64_t thread_id, Semaphore& workers);
 // False if the thread is known to be in another call than a rename(2) with these last names.
 Task<bool> may_be_renaming(uint64_t thread_id, std::string source_name, std::string target_name, Semaphore& workers);
 

@@ -500,7 +500,13 @@ Task<Status> NamespaceOperations::set_extended_attribute(Request& request, NodeI
 
 Task<Status> NamespaceOperations::remove_extended_attribute(Request& request, NodeId node, std::string name) {
   state_.split_io_tracker.record_inode_lock(node);
-  return set_extended_attribute(request, node, std::move(name), std::nullopt, XATTR_REPLACE);
+  const Status status = co_await set_extended_attribute(request, node, name, std::nullopt, XATTR_REPLACE);
+  // Before a change of the file, the kernel reads that attribute and removes it. Another client can come in between.
+  if (status.get_code() == ErrorCode::kNoAttribute && name == kCapabilitiesAttribute &&
+      !co_await may_be_removing_attribute(request.get_caller().pid, inspection_workers_)) {
+    co_return Status();
+  }
+  co_return status;
 }
 
 }  // namespace dcfs::fuse

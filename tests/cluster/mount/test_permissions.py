@@ -23,6 +23,7 @@ from system_calls import (
     run_in_children,
     switch_user,
 )
+from test_mappings import repeat_for
 
 pytestmark = requires_root
 
@@ -242,6 +243,23 @@ def test_a_change_of_the_contents_or_the_owner_removes_the_capabilities(cluster,
                 assert os.getxattr(second / "program", CAPABILITIES) == NET_RAW_CAPABILITY
                 change()
                 assert os.listxattr(second / "program") == ["user.name"]
+
+
+def test_a_truncation_succeeds_while_another_mount_removes_the_capabilities(mounts):
+    (mounts[0] / "program").touch()
+
+    def call_repeatedly(mount, is_truncating):
+        with open_descriptor(mount / "program", os.O_WRONLY) as descriptor:
+            for _ in repeat_for(3):
+                if is_truncating:
+                    os.ftruncate(descriptor, 100)
+                else:
+                    os.setxattr(descriptor, CAPABILITIES, NET_RAW_CAPABILITY)
+                    os.pwrite(descriptor, b"x", 0)
+
+    run_in_children(call_repeatedly, zip(mounts, (True, False), strict=True))
+    with expect_errno(errno.ENODATA):
+        os.removexattr(mounts[0] / "program", CAPABILITIES)
 
 
 def test_an_attribute_name_needs_a_known_namespace_and_a_suffix(cluster):
