@@ -33,4 +33,15 @@ a member that is reconciled at the end of a task was so throughout. The stall ha
 | The lost slot's destination | Its restarts count as failures, so the third selects another drive. |
 
 The rebuild at 256 KiB/s now takes 111 s, or 108 s if each restart takes 3 s, which also stalled before. The tests are `RestartingSourceTest` and
-`ASourceThatReturnsWithAnOldDiskDuringARebuildLeavesNoPieceMissing`. A rebuild still restarts with a server that is its only possible destination, or a third impaired member.
+`ASourceThatReturnsWithAnOldDiskDuringARebuildLeavesNoPieceMissing`.
+
+## The only destination, or a third impaired member, keeps restarting (U17)
+
+Each such restart must replace the task, because the server may have an older disk. That cancelled the reads and writes in flight, so with seven servers, two losses,
+drives of 256 KiB/s and a restart every 3 s, the rebuild did not end.
+
+From the second interruption in a row, a worker lets the transfers of a group continue for 10 s, and the next task resumes them. The manager keeps a worker that has not restarted itself.
+No rule of a task's validity changed: stripes are immutable, and each task still takes its own inventories. Keeping only the reads was not enough, because the writes were as slow.
+
+**Cost.** Up to one window of transfers can be wasted when such a group's task moves to another worker.
+The test is `ARebuildEndsAlthoughADestinationOfEveryTaskKeepsRestarting`.

@@ -36,7 +36,8 @@ struct DriveThread {
   SlotCleaner slot_cleaner{cluster, drives};
   InventoryClient inventories{cluster};
   TransferScheduler scheduler{options.drives.size(), share};
-  const TaskEnvironment task_environment{cluster, drives, writer, loads, inventories, scheduler};
+  InterruptedRuns interrupted_runs;
+  const TaskEnvironment task_environment{cluster, drives, writer, loads, inventories, scheduler, interrupted_runs};
   PeerConnector peer_connector;
 };
 

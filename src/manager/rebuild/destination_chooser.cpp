@@ -40,6 +40,11 @@ int64_t get_max_replaced_slot_bytes(const GroupAssessment& assessment) {
                   std::min(parity_bytes / assessment.parity_count, assessment.lost_bytes + assessment.leaving_bytes));
 }
 
+void set_worker(const proto::SlotAssignment& worker, Destinations& destinations) {
+  std::erase_if(destinations, [&](const auto& destination) { return destination.slot() == worker.slot(); });
+  destinations.insert(destinations.begin(), worker);
+}
+
 }  // namespace
 
 int64_t get_slot_cost(const GroupAssessment& assessment) {
@@ -122,8 +127,20 @@ void DestinationChooser::choose_random_worker(GroupId group, Destinations& desti
     if (view_.state.get_drive(members[slot]).is_up()) slots.push_back(slot);
   }
   const uint32_t worker_slot = slots.at(get_random()() % slots.size());
-  std::erase_if(destinations, [&](const auto& destination) { return destination.slot() == worker_slot; });
-  destinations.insert(destinations.begin(), make_assignment(worker_slot, members[worker_slot]));
+  set_worker(make_assignment(worker_slot, members[worker_slot]), destinations);
+}
+
+bool DestinationChooser::keep_worker(GroupId group, Destinations& destinations) const {
+  const ManagerState::Group& entry = view_.state.get_group(group);
+  if (!entry.has_task()) return false;
+  const proto::SlotAssignment& worker = entry.record->task_destinations(0);
+  if (list_future_members(*entry.record, destinations)[worker.slot()] != worker.drive_id() ||
+      !view_.state.get_drive(worker.drive_id()).is_up() ||
+      has_restarted_since_task(view_.state, entry, worker.drive_id())) {
+    return false;
+  }
+  set_worker(worker, destinations);
+  return true;
 }
 
 std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, uint32_t slot,

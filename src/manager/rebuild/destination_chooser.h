@@ -30,6 +30,9 @@ class DestinationChooser {
   // Puts any reachable slot first in `destinations`, so that a task which keeps failing also runs on other servers than
   // those that it writes to. Their links to the members may be down.
   void choose_random_worker(GroupId group, Destinations& destinations) const;
+  // Puts the worker of the running task first in `destinations`, so that the next task resumes its transfers. Returns
+  // false if that worker was interrupted itself, or has no slot.
+  bool keep_worker(GroupId group, Destinations& destinations) const;
   // Replaces the group's load with that of a task for `destinations`, and chooses its spares.
   void charge_task(GroupId group, const Destinations& destinations);
   void release_task(GroupId group);

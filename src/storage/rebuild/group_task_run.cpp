@@ -1,5 +1,6 @@
 #include "storage/rebuild/group_task_run.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "cluster/drive_call.h"
@@ -33,12 +34,34 @@ uint32_t get_lost_slots(const TaskPlan& plan, const StripeJob& job) {
   return get_slots(job.destinations) & ~get_slots(job.sources);
 }
 
+Task<Status> store_piece(const TaskEnvironment& environment, PieceWrite write, TrafficClass traffic_class) {
+  if (environment.drives.find_readable_drive(write.drive).is_ok()) {
+    co_return co_await environment.writer.write_rebuilt_piece(std::move(write), traffic_class);
+  }
+  proto::StoreRebuiltPiece::Request request;
+  *request.mutable_piece() = serialize_piece_write(write);
+  const auto reply = co_await call_drive<proto::StoreRebuiltPiece>(
+      environment.cluster, write.drive, std::move(request), {write.piece.data}, {kBackgroundTimeout, traffic_class});
+  co_return reply.get_status().add_context("storing on " + describe_drive(environment.cluster.get_map(), write.drive));
+}
+
 }  // namespace
 
 GroupTaskRun::GroupTaskRun(const TaskEnvironment& environment, const proto::GroupTask& task, TaskControl& control)
-    : environment_(environment), task_(task), control_(control) {}
+    : environment_(environment), task_(task), control_(control) {
+  if (auto transfers = environment_.interrupted_runs.take_transfers(task_.group_id())) {
+    stripe_transfers_ = *std::move(transfers);
+    follows_interrupted_run_ = is_interrupted_ = true;
+  }
+}
 
-GroupTaskRun::~GroupTaskRun() { environment_.scheduler.remove_queue(*this); }
+// After a single interruption, the next task often has another worker or goal, and the transfers would only delay it.
+GroupTaskRun::~GroupTaskRun() {
+  environment_.scheduler.remove_queue(*this);
+  transfers_.cancel();
+  if (!follows_interrupted_run_) stripe_transfers_.clear();
+  if (is_interrupted_) environment_.interrupted_runs.add_run(task_.group_id(), std::move(stripe_transfers_));
+}
 
 Task<proto::GroupTaskResult> GroupTaskRun::run_task() {
   result_.set_group_id(task_.group_id());
@@ -86,17 +109,36 @@ void GroupTaskRun::add_incomplete_stripe(const StripeJob& job, Status transient_
 
 Task<Status> GroupTaskRun::transfer_stripes() {
   if (!plan_.jobs.empty()) environment_.scheduler.add_queue(*this);
+  is_interrupted_ = true;
+  resume_transfers();
   transfers_.spawn(preempt_fetches_when_suspended());
   while (ended_job_count_ < plan_.jobs.size() && store_error_.is_ok()) co_await job_ended_.wait();
   environment_.scheduler.remove_queue(*this);
   transfers_.cancel();
+  is_interrupted_ = !store_error_.is_ok();
   co_return store_error_;
+}
+
+void GroupTaskRun::resume_transfers() {
+  InterruptedRuns::Transfers candidates = std::exchange(stripe_transfers_, {});
+  std::ranges::partition(plan_.jobs, [&](const StripeJob& job) {
+    const auto candidate = candidates.find(job.stripe);
+    return candidate != candidates.end() && candidate->second->can_serve(make_request(job)) &&
+           stripe_transfers_.insert(candidates.extract(candidate)).inserted;
+  });
+  for (size_t count = stripe_transfers_.size(); count > 0; --count) start_next_transfer();
+}
+
+FetchRequest GroupTaskRun::make_request(const StripeJob& job) const {
+  FetchRequest request = make_fetch_request(task_, plan_, job);
+  request.traffic_class = get_traffic_class();
+  return request;
 }
 
 Task<> GroupTaskRun::preempt_fetches_when_suspended() {
   while (true) {
     co_await environment_.scheduler.wait_for_suspension();
-    for (const auto& [job, fetch] : running_fetches_) fetch->preempt_reads();
+    for (const auto& [stripe, transfer] : stripe_transfers_) transfer->preempt_reads();
   }
 }
 
@@ -132,20 +174,21 @@ void GroupTaskRun::start_next_transfer() {
   const uint64_t piece_count = std::max<uint64_t>(job.layout.data_count, std::popcount(job.destinations));
   auto reservation = std::make_unique<TransferScheduler::Reservation>(environment_.scheduler, traffic_class,
                                                                       piece_count * get_piece_charge(job.layout));
-  FetchRequest request = make_fetch_request(task_, plan_, job);
-  request.traffic_class = traffic_class;
-  auto fetch = std::make_unique<StripeFetch>(environment_.cluster, environment_.loads, std::move(request));
-  running_fetches_[&job] = fetch.get();
-  transfers_.spawn(transfer_stripe(job, std::move(fetch), std::move(reservation)), traffic_class);
+  std::unique_ptr<StripeTransfer>& transfer = stripe_transfers_[job.stripe];
+  const bool is_resumed = transfer != nullptr;
+  if (!is_resumed)
+    transfer = std::make_unique<StripeTransfer>(environment_.cluster, environment_.loads, make_request(job));
+  transfers_.spawn(transfer_stripe(job, is_resumed, std::move(reservation)), traffic_class);
 }
 
-Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<StripeFetch> fetch,
+Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, bool is_resumed,
                                      std::unique_ptr<TransferScheduler::Reservation> reservation) {
-  Result<std::vector<PieceRange>> pieces = co_await fetch->wait_for_pieces();
-  if (pieces.is_ok()) reservation->record_fetch_time(fetch->get_median_read_time());
-  running_fetches_.erase(&job);
-  fetch.reset();
-  if (pieces.get_code() == ErrorCode::kInterrupted) {
+  StripeTransfer& transfer = *stripe_transfers_.at(job.stripe);
+  Result<std::vector<PieceRange>> pieces = co_await transfer.wait_for_pieces();
+  if (pieces.is_ok()) reservation->record_fetch_time(transfer.get_median_read_time());
+  // A resumed fetch had the sources of an earlier task, so its failure says nothing about this one's.
+  if (pieces.get_code() == ErrorCode::kInterrupted || (is_resumed && !pieces.is_ok())) {
+    stripe_transfers_.erase(job.stripe);
     if (!has_waiting_job()) environment_.scheduler.add_queue(*this);
     preempted_jobs_.push_back(&job);
     co_return;
@@ -157,8 +200,8 @@ Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<Strip
     for (PieceRange& piece : *pieces) {
       const DriveId drive = plan_.holders[std::countr_zero(destinations)].drive;
       destinations &= destinations - 1;
-      stores.push_back(
-          store_piece({drive, task_.group_id(), task_.group_version(), job.stripe, job.layout, std::move(piece)}));
+      PieceWrite write{drive, task_.group_id(), task_.group_version(), job.stripe, job.layout, std::move(piece)};
+      stores.push_back(transfer.start_store(store_piece(environment_, std::move(write), get_traffic_class())));
     }
     for (Status& status : co_await when_all(std::move(stores))) {
       if (!status.is_ok()) store_error_ = std::move(status);
@@ -167,6 +210,7 @@ Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<Strip
   } else {
     add_incomplete_stripe(job, pieces.get_code() == ErrorCode::kUnavailable ? pieces.get_status() : Status());
   }
+  if (store_error_.is_ok()) stripe_transfers_.erase(job.stripe);
   control_.completed_stripe_count = ++ended_job_count_;
   job_ended_.notify_all();
 }
@@ -197,18 +241,6 @@ Task<> GroupTaskRun::count_unconfirmed_reconstructions() {
     if (stripe_states[index] != proto::ResolveStripes::REFERENCED) continue;
     result_.set_reconstructed_bytes(result_.reconstructed_bytes() + unconfirmed_bytes_[stripes[index]]);
   }
-}
-
-Task<Status> GroupTaskRun::store_piece(PieceWrite write) {
-  if (environment_.drives.find_readable_drive(write.drive).is_ok()) {
-    co_return co_await environment_.writer.write_rebuilt_piece(std::move(write), get_traffic_class());
-  }
-  proto::StoreRebuiltPiece::Request request;
-  *request.mutable_piece() = serialize_piece_write(write);
-  const auto reply =
-      co_await call_drive<proto::StoreRebuiltPiece>(environment_.cluster, write.drive, std::move(request),
-                                                    {write.piece.data}, {kBackgroundTimeout, get_traffic_class()});
-  co_return reply.get_status().add_context("storing on " + describe_drive(environment_.cluster.get_map(), write.drive));
 }
 
 // Most are aborted writes, or stripes that are being deleted. Closing their ranges rules out a later commit.

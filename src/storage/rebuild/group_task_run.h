@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "storage/pieces/piece_writer.h"
+#include "storage/rebuild/interrupted_runs.h"
 #include "storage/rebuild/task_plan.h"
 #include "storage/rebuild/transfer_scheduler.h"
 
@@ -16,6 +17,7 @@ struct TaskEnvironment {
   SourceLoadTracker& loads;
   InventoryClient& inventories;
   TransferScheduler& scheduler;
+  InterruptedRuns& interrupted_runs;
 };
 
 // What a run shares with the list of tasks, which may belong to another thread.
@@ -50,14 +52,16 @@ class GroupTaskRun : private TransferScheduler::Queue {
   void remove_infeasible_jobs();
   void add_incomplete_stripe(const StripeJob& job, Status transient_error);
   Task<Status> transfer_stripes();
+  // Starts the jobs for which an interrupted run has left a transfer, whatever the window permits.
+  void resume_transfers();
+  FetchRequest make_request(const StripeJob& job) const;
   Task<> preempt_fetches_when_suspended();
   bool has_waiting_job() const;
   const StripeJob& get_next_job() const;
-  Task<> transfer_stripe(const StripeJob& job, std::unique_ptr<StripeFetch> fetch,
+  Task<> transfer_stripe(const StripeJob& job, bool is_resumed,
                          std::unique_ptr<TransferScheduler::Reservation> reservation);
   void count_stored_pieces(const StripeJob& job);
   Task<> count_unconfirmed_reconstructions();
-  Task<Status> store_piece(PieceWrite write);
   // Counts the unavailable ones. Returns one that its shard did not resolve, if any.
   Task<Result<std::optional<StripeId>>> resolve_incomplete_stripes();
   Task<Status> describe_destinations();
@@ -69,7 +73,9 @@ class GroupTaskRun : private TransferScheduler::Queue {
   size_t started_job_count_ = 0;
   size_t ended_job_count_ = 0;
   std::vector<const StripeJob*> preempted_jobs_;  // They start again before the others.
-  std::map<const StripeJob*, StripeFetch*> running_fetches_;
+  InterruptedRuns::Transfers stripe_transfers_;  // Until their pieces are stored. At first those of an interrupted run.
+  bool follows_interrupted_run_ = false;
+  bool is_interrupted_ = false;  // If it ends now.
   std::vector<IncompleteStripe> incomplete_stripes_;
   // Reconstructed for slots whose drives are reachable. They count once the shard confirms a reference to the stripe.
   std::map<StripeId, uint64_t> unconfirmed_bytes_;

@@ -1,6 +1,5 @@
 // A rebuild ends although a further fault lasts.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/system/support/operations_fixture.h"
 #include "simulation/system/support/recovery_fixture.h"
@@ -136,7 +135,7 @@ TEST_P(RestartingSourceTest, ARebuildEndsAlthoughAServerRestartsFasterThanAPiece
   EXPECT_EQ(fixture.count_rebuildable_groups({13}), 0);
 }
 
-// Expected to fail: each restart of one destination replaces the whole task.
+// Each restart replaces the tasks, in which server 0 is either a destination or one of the last three sources.
 TEST(StalledRebuildTest, ARebuildEndsAlthoughADestinationOfEveryTaskKeepsRestarting) {
   StalledRebuildFixture fixture({.server_count = 7, .settings = {{"metadata.shards", "1"}}});
   SimulatedCluster& cluster = fixture.cluster;
@@ -149,8 +148,10 @@ TEST(StalledRebuildTest, ARebuildEndsAlthoughADestinationOfEveryTaskKeepsRestart
     cluster.crash_server(0);
     cluster.start_server(0);
   }
-  const size_t group_count = fixture.count_rebuildable_groups({5, 6});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(group_count, 0), "group_count");
+  EXPECT_EQ(fixture.count_rebuildable_groups({5, 6}), 0);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  for (const ServerId id : {1, 2}) cluster.wipe_server(id);
+  EXPECT_THAT(fixture.list_unreadable_files(), IsEmpty());
 }
 
 TEST(StalledRebuildTest, ASourceThatReturnsWithAnOldDiskDuringARebuildLeavesNoPieceMissing) {
