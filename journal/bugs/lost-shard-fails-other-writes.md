@@ -8,6 +8,7 @@
 - **Memory.** The tester of the client fixes (a model) found that other files still got `EIO` if such writes took all the memory for writes, or an append needed all of it.
   Memory is now counted by session. Valid sessions get an eighth of it, or one write, whatever expired ones keep, and a writer that lacks memory leaves the queue while its session is expired.
   That can exceed the limit by as much.
-- **Open.** A mount still reads no request while 32 MiB wait for memory, for up to 25 s. Nothing was tried: reading on would take 1 MiB for each waiting thread in every outage.
-  The expected failure is `WritesThatWaitForMemoryDoNotStopTheRequestsOfAMount`.
+- **Requests (E2).** A mount read no request while 32 MiB waited for memory, for up to 25 s. The writes of expired sessions no longer count for that while another session is valid.
+  That costs up to 1 MiB for each waiting thread. In a whole outage the bound still holds. Test: `WritesThatWaitForMemoryDoNotStopTheRequestsOfAMount`.
+- **Open.** Writes that wait for a large append still count.
 - **Test.** `LostShardTest`.

@@ -54,7 +54,7 @@ struct FileSystem::Components : client::SessionObserver {
         metadata(sessions, metadata_cache),
         locks(sessions),
         stripe_ids(sessions),
-        write_scheduler(stripe_writer, space_credit, stripe_ids, get_memory_share(options, kWriteShare)),
+        write_scheduler(stripe_writer, space_credit, stripe_ids, sessions, get_memory_share(options, kWriteShare)),
         reader(stripe_reader, metadata, metadata_cache, get_memory_share(options, kDataCacheShare)),
         files({sessions, metadata, stripe_ids, write_scheduler}) {
     cluster.set_io_timeout_extension(options.io_timeout_extension);
@@ -255,10 +255,10 @@ Task<Result<CreatedFile>> FileSystem::create_file(InodeId directory, std::string
 }
 
 Task<Result<proto::Attributes>> FileSystem::create_complete_file(InodeId directory, std::string name, NewInode inode,
-                                                                 Buffer data) {
+                                                                 Buffer data, bool is_data_borrowed) {
   Components& parts = *components_;
   return client::create_complete_file({parts.sessions, parts.metadata, parts.stripe_ids, parts.write_scheduler},
-                                      directory, std::move(name), std::move(inode), std::move(data),
+                                      directory, std::move(name), std::move(inode), std::move(data), is_data_borrowed,
                                       parts.make_guard({}));
 }
 

@@ -152,9 +152,10 @@ int dcfs_write_file(dcfs_client* client, const char* path, const void* data, siz
     const std::span bytes(static_cast<const uint8_t*>(data), length);
     // A write can clear the set-id bits.
     if (length <= kMaxCompleteFileSize && (mode & (S_ISUID | S_ISGID)) == 0) {
-      const Buffer copy = length == 0 ? Buffer() : Buffer::copy_from(bytes);
+      library::WritePayload payload(client->connection->get_copy_budget(), bytes);
       DCFS_ASSIGN_OR_RETURN(const bool is_created, run_on_path(client, path, [&](PathOperations& paths) {
-                              return paths.try_create_complete_file(path, mode, copy);
+                              return paths.try_create_complete_file(path, mode, payload.get_data(),
+                                                                    payload.is_borrowed());
                             }));
       if (is_created) return {};
     }

@@ -162,6 +162,7 @@ Result<std::unique_ptr<ClientRuntime>> start_runtime(const std::filesystem::path
 Connection::Connection(Identity identity, std::unique_ptr<ClientRuntime> runtime)
     : process_generation_(get_process_state().generation),
       identity_(std::move(identity)),
+      copy_budget_{runtime->get_config().file_system.memory_limit / 8},
       runtime_(std::move(runtime)) {}
 
 Result<std::shared_ptr<Connection>> Connection::create(const std::filesystem::path& config_path) {

@@ -5,6 +5,7 @@
 
 #include "client/client_runtime.h"
 #include "client/path/path_operations.h"
+#include "library/write_payload.h"
 
 namespace dcfs::library {
 
@@ -24,6 +25,7 @@ class Connection {
   Status check_usable() const;
 
   const Identity& get_identity() const { return identity_; }
+  CopyBudget& get_copy_budget() { return copy_budget_; }
   ClusterClient& get_cluster() { return runtime_->get_cluster(); }
   FileSystem& get_file_system() { return runtime_->get_file_system(); }
   PathOperations get_path_operations() { return {get_file_system(), identity_}; }
@@ -70,6 +72,7 @@ class Connection {
 
   const uint64_t process_generation_;
   Identity identity_;
+  CopyBudget copy_budget_;
   std::mutex mutex_;           // Guards the next two.
   bool is_shut_down_ = false;  // Only the loop sets it.
   std::map<const void*, std::function<void()>> shutdown_handlers_;

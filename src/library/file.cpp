@@ -87,14 +87,15 @@ Result<size_t> File::read_parts(std::span<uint8_t> buffer, uint64_t offset) {
 Result<uint64_t> File::write_at(std::span<const uint8_t> data, int64_t offset) {
   if (!is_writable()) return Status(ErrorCode::kBadHandle, "the file is not open for writing");
   DCFS_RETURN_IF_ERROR(check_range(offset, data.size()));
-  const FileWriteOptions options{.must_clear_set_id = !connection_->get_identity().is_root()};
+  FileWriteOptions options{.must_clear_set_id = !connection_->get_identity().is_root()};
   uint64_t position = offset;
   while (!data.empty()) {
     // An append is atomic only if it is one request.
     const size_t length = flags_ & O_APPEND ? data.size() : get_part_size(position, data.size());
-    Buffer part = Buffer::copy_from(data.first(length));
+    WritePayload part(connection_->get_copy_budget(), data.first(length));
+    options.is_data_borrowed = part.is_borrowed();
     DCFS_ASSIGN_OR_RETURN(const uint64_t written_offset, connection_->run_task([&](FileSystem& file_system) {
-      return file_system.write(opened_.handle, position, std::move(part), options);
+      return file_system.write(opened_.handle, position, std::move(part.get_data()), options);
     }));
     position = written_offset + length;
     data = data.subspan(length);

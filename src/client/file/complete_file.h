@@ -13,6 +13,7 @@ namespace dcfs::client {
 
 // See FileSystem::create_complete_file().
 Task<Result<proto::Attributes>> create_complete_file(WriteContext context, InodeId directory, std::string name,
-                                                     NewInode inode, Buffer data, MutationGuard guard);
+                                                     NewInode inode, Buffer data, bool is_data_borrowed,
+                                                     MutationGuard guard);
 
 }  // namespace dcfs::client

@@ -23,7 +23,8 @@ class PathOperations {
                                                  LastSymlink last_symlink = LastSymlink::kFollow);
   Task<Result<OpenedFile>> open_file(std::string_view path, int flags, uint32_t mode);
   // Creates a file with `data` in one step. Returns false if the name exists or the cluster lacks that feature.
-  Task<Result<bool>> try_create_complete_file(std::string_view path, uint32_t mode, Buffer data);
+  Task<Result<bool>> try_create_complete_file(std::string_view path, uint32_t mode, Buffer data,
+                                              bool is_data_borrowed = false);
   Task<Result<InodeId>> open_directory(std::string_view path);
 
   // Creates a directory, or a symbolic link to `symlink_target`.

@@ -99,10 +99,11 @@ void WriteReservation::resize_space(uint64_t bytes) {
 }
 
 WriteScheduler::WriteScheduler(StripeWriter& writer, SpaceCredit& credit, StripeIdAllocator& stripe_ids,
-                               uint64_t memory_limit)
+                               const SessionTable& sessions, uint64_t memory_limit)
     : writer_(writer),
       credit_(credit),
       stripe_ids_(stripe_ids),
+      sessions_(sessions),
       memory_limit_(memory_limit),
       window_(kMinWindowBytes, memory_limit),
       small_stripe_window_(2 * kMinWindowBytes) {
@@ -126,6 +127,7 @@ Task<Status> WriteScheduler::admit(ShardSession& session, uint64_t bytes, WriteR
     const Status status = co_await try_admit(session, bytes, start, reservation);
     if (status.get_code() != ErrorCode::kWouldBlock) co_return status;
     const ByteCharge unadmitted(unadmitted_, bytes);
+    const ByteCharge stalled(stalled_, bytes);
     DCFS_CO_RETURN_IF_ERROR(co_await session.wait_until_valid(get_time() + kOperationTimeout));
   }
 }
@@ -186,9 +188,11 @@ Task<> WriteScheduler::wait_for_admission() {
 }
 
 // Without draining data, the memory may be freed only by a later request, so a small limit must not stop them sooner.
+// Nor must the writes that wait for one shard stop the requests for the others.
 bool WriteScheduler::is_admission_queue_full() const {
-  return unadmitted_.bytes >= kMaxUnadmittedBytes ||
-         (unadmitted_.bytes >= memory_limit_ / kExcessMemoryDivisor && count_draining_bytes() > 0);
+  const bool omits_stalled_writes = stalled_.bytes > 0 && sessions_.get_next_expiry_time() != TimePoint::max();
+  const uint64_t bytes = unadmitted_.bytes - (omits_stalled_writes ? stalled_.bytes : 0);
+  return bytes >= kMaxUnadmittedBytes || (bytes >= memory_limit_ / kExcessMemoryDivisor && count_draining_bytes() > 0);
 }
 
 bool WriteScheduler::is_delaying_requests() const {

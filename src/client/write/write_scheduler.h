@@ -76,7 +76,8 @@ class WriteScheduler {
   };
   using UnsealedPosition = std::list<UnsealedFile>::iterator;
 
-  WriteScheduler(StripeWriter& writer, SpaceCredit& credit, StripeIdAllocator& stripe_ids, uint64_t memory_limit);
+  WriteScheduler(StripeWriter& writer, SpaceCredit& credit, StripeIdAllocator& stripe_ids, const SessionTable& sessions,
+                 uint64_t memory_limit);
 
   uint64_t get_full_stripe_size() const { return writer_.get_full_stripe_size(); }
   // Waits until `bytes` more may be buffered for a file of `session`, and adds them to `reservation`. More than the
@@ -154,6 +155,7 @@ class WriteScheduler {
   StripeWriter& writer_;
   SpaceCredit& credit_;
   StripeIdAllocator& stripe_ids_;
+  const SessionTable& sessions_;
   const uint64_t memory_limit_;
 
   Condition capacity_changed_;
@@ -162,6 +164,7 @@ class WriteScheduler {
   ByteCharge::Counter backlog_{capacity_changed_};  // Sealed, and waiting for the window.
   Semaphore admission_{1};
   ByteCharge::Counter unadmitted_{capacity_changed_};
+  ByteCharge::Counter stalled_{capacity_changed_};  // The part of that which waits for expired sessions.
   TimePoint queue_drain_deadline_ = TimePoint::min();
 
   Semaphore pacing_turn_{1};

@@ -6,39 +6,11 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from harness import KIB, MIB, import_package, make_data
 from known_issue import expect_known_failure, mark_known_issue
-from system_calls import BLOCK_SIZE, run_in_child
-
-
-def read_memory_size(process_id, field):
-    lines = Path(f"/proc/{process_id}/status").read_text().splitlines()
-    return next(int(line.split()[1]) * KIB for line in lines if line.startswith(field))
-
-
-def limit_client_memory(cluster):
-    cluster.config.write_text(cluster.config.read_text() + 'memory_limit = "64MiB"\n')
-
-
-@mark_known_issue("each writing thread copies up to 4 MiB before the memory limit applies", is_race=True)
-def test_writing_threads_stay_within_the_memory_limit(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create("--drive-bandwidth", "20MiB")
-    limit_client_memory(cluster)
-
-    def measure_growth():
-        data = make_data(4 * MIB, seed=1)
-        with import_package().Client(cluster.config) as client, ThreadPoolExecutor(100) as pool:
-            Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
-            initial_size = read_memory_size("self", "VmRSS")
-            list(pool.map(lambda index: client.write_file(f"/{index}", data), range(100)))
-        return read_memory_size("self", "VmHWM") - initial_size
-
-    growth = run_in_child(measure_growth)
-    with expect_known_failure():
-        assert growth < 160 * MIB
+from system_calls import BLOCK_SIZE
+from test_library_memory import limit_client_memory, read_memory_size
 
 
 @mark_known_issue("each inode in the kernel's cache takes 1.5 KiB beyond the memory limit", is_race=True)

@@ -1,6 +1,4 @@
 // The files of other shards, while one shard has no quorum.
-#include <gtest/gtest-spi.h>
-
 #include <map>
 
 #include "simulation/system/support/test_client.h"
@@ -100,7 +98,7 @@ TEST_P(LostShardTest, WritesThatHaveAllMemoryOrWaitForItBlockNoOtherFile) {
   EXPECT_EQ(reader.get_attributes(lost_.attributes.inode_id()).size(), kWriterCount * kMiB);
 }
 
-// Expected to fail. A mount reads its next request only after wait_for_write_admission().
+// A mount reads its next request only after wait_for_write_admission().
 TEST_P(LostShardTest, WritesThatWaitForMemoryDoNotStopTheRequestsOfAMount) {
   ASSERT_TRUE(write_parts(GetParam() ? lost_.handle : healthy_.handle, 1).is_ok());
   for (const ServerId id : choose_servers()) cluster_.crash_server(id);
@@ -116,7 +114,7 @@ TEST_P(LostShardTest, WritesThatWaitForMemoryDoNotStopTheRequestsOfAMount) {
     is_reading_requests = true;
   });
   cluster_.get_simulator().run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reading_requests), "is_reading_requests");
+  EXPECT_TRUE(is_reading_requests);
   EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 25s));
 }
 
