@@ -8,7 +8,6 @@
 - **Fix.** The entry that suspends a silent session, which is repeated every 5 s, also lists the live sessions, their lowest orphan mark, and the orphans up to it that any of them has open.
   A new leader excludes the other orphans from its assumption, and stores that mark when it suspends such a session. There are such entries whenever a crashed client keeps files.
 - **Cost.** Two optional fields in the record of a dormant session, with 8 bytes for each live session. Earlier versions copy and ignore them, and keep more files.
-- **Limits.** A session that is under 5 s old at the failover still keeps everything. A forked child that reopens an orphan is listed only by the next entry, or through its parent's last list.
-  If neither has it, and the child pauses across a failover, the file lasts only as long as the parent's claim.
+- **Limits.** A session that is under 5 s old at the failover still keeps everything. A forked child that reopens an orphan [erases the list](reopened-orphan-lost-in-failover.md).
 - **Tests.** `OpenOrphanTest`: `ClientsThatCrashWithAllServersDoNotKeepTheOrphansOfEarlierCrashes`, `AClientThatPausesAtAFailoverKeepsItsFilesBeyondTheTimeOfACrashedClient`, and
   `AClientThatReturnsAndPausesAgainAtAFailoverKeepsItsFile`, which guards against purging too early.

@@ -10,11 +10,15 @@ session resumes it first, so the list is never incomplete.
 
 **Cost.** Up to 16,384 inode ids in the record of a suspended session.
 
-**Open.** If the leader changes before the suspension, as when one machine has both, the client may have opened any file in its last moment. Only a log
+**Second fix (E59).** In two of three later seeds, the client had crashed 2 to 2.5 s before the failover. The first entry that records a late session, 0.75 to 1 s after its last renewal, now has that list too.
+The replicas keep it in memory with the session's remaining time, so the stored state is unchanged, and earlier releases ignore it. It costs a late session one more log entry before its next response.
+
+**Open.** If the leader changes before that entry, as when one machine has both, the client may have opened any file in its last moment. Only a log
 entry for each lookup would tell. Purging on a full cluster instead would destroy the open files of a client that is merely paused. Neither was built.
 Such a client at least no longer [inherits the orphans of earlier ones](crashed-clients-inherit-orphans.md), so the space that it keeps is bounded.
 
 Nor does it keep [large files that were unlinked before the change](../orphan-holders.md).
 
 **Tests.** `OpenOrphanTest.AfterFailoversAClientThatWasSilentBeforeKeepsOnlyItsOwnFiles` and `AFileThatASuspendedSessionLooksUpOutlastsAFailover`.
+For the second fix, `AClientThatPausesShortlyBeforeAFailoverKeepsOnlyItsOwnFiles` and `AFileThatALateSessionLooksUpOutlastsAFailover`.
 For the open part, `test_a_client_that_crashes_with_a_shards_leader_keeps_no_other_file`.

@@ -6,4 +6,3 @@
 - **Fix.** The client closes it once the credential works, after a new session has listed the open files. Ending the call earlier would not tell whether the request can still take effect.
 - **Cost.** None.
 - **Test.** `test_a_wait_for_a_lock_ends_after_a_short_expiry`.
-- **Open.** A wait that is in flight ends with `EIO`, at the end of its poll, and not with `EACCES` within 2 s.

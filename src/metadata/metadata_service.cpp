@@ -149,8 +149,12 @@ metadata::Response<Method> run_call(Leadership& leadership, typename Method::Req
     if (request.header().has_deadline()) co_await metadata::confirm_late_arrival(leadership, *request.mutable_header());
   }
   auto result = co_await metadata::handle_request(leadership, request);
-  // The response may let the client open an inode that the record of its dormant session, or of that inode, omits.
+  // The response may let the client open an inode that the record of its silent session, or of that inode, omits.
   if (!kIsUrgent<Method> && result.is_ok()) {
+    if (const auto session = leadership.sessions.find(request.header().session_id());
+        session && session->has_logged_late_exposures) {
+      DCFS_CO_RETURN_IF_ERROR(co_await leadership.resume_late_session(*session));
+    }
     DCFS_CO_RETURN_IF_ERROR(co_await leadership.resume_session(request.header().session_id()));
     if (!leadership.orphan_holders.empty()) {
       DCFS_CO_RETURN_IF_ERROR(
@@ -254,7 +258,12 @@ class MetadataService::Dispatcher {
     auto handler = [=, this, &leadership, request = std::move(request),
                     start_permit = std::move(start_permit)]() mutable {
       start_permit = {};
-      return run_authorized_call<Method, kServesTeams>(leadership, request, credential_id, tokens_);
+      auto call = run_authorized_call<Method, kServesTeams>(leadership, request, credential_id, tokens_);
+      if constexpr (std::same_as<Method, proto::CreateInode>) {
+        if (!request.extents().empty())
+          return metadata::free_stripes_if_refused(leadership, request, credential_id, std::move(call));
+      }
+      return call;
     };
     auto response = co_await run_in_leader_scope<typename Method::Response>(leadership.scope, std::move(handler));
     if (recorder) recorder->finish();

@@ -36,6 +36,10 @@ Task<LockTable::LockResult> LockTable::set_lock(proto::SetLock::Request request)
     --owners_.at(key).running_request_count;
     finish_request(key);
   });
+  // A refusal has ended the session of the request, so a lock that it still gets has no effect.
+  while (!co_await run_with_deadline(result.wait(), get_time() + timeouts::kRetryDelay)) {
+    DCFS_CO_RETURN_IF_ERROR(session.get_refusal());
+  }
   co_return co_await result.wait();
 }
 

@@ -23,6 +23,12 @@ void inherit_exposures(Session& session, uint64_t orphan_mark,
   for (const InodeId inode_id : inode_ids) session.exposures.emplace(inode_id, session.last_sent_mark);
 }
 
+void mirror_open_orphans(Leadership& leadership, SessionId session_id, const proto::SessionRecord& record) {
+  leadership.stored_open_orphans.erase(session_id);
+  if (record.exposed_inodes().has_other_sessions())
+    leadership.stored_open_orphans[session_id] = record.exposed_inodes().other_sessions();
+}
+
 void mirror_orphan(Leadership& leadership, InodeId inode_id, std::optional<std::string_view> value) {
   if (!value) {
     leadership.orphans.erase(inode_id);
@@ -55,7 +61,11 @@ Leadership::Leadership(Replica& replica, ClusterClient& cluster, const LateSessi
     sessions.inherit(get_key_id(key, 0), record, late_sessions);
     if (record.is_placeholder()) placeholder_ids.insert(get_key_id(key, 0));
     if (record.has_exposed_inodes()) exposed_inodes[get_key_id(key, 0)] = record.exposed_inodes();
+    mirror_open_orphans(*this, get_key_id(key, 0), record);
   });
+  for (const auto& [session_id, late] : late_sessions.unrenewed) {
+    if (late.exposed_inodes) exposed_inodes.try_emplace(session_id, *late.exposed_inodes);
+  }
   for (const Table table : {Table::kShard, Table::kWriteLeases, Table::kRevocations, Table::kOrphans, Table::kDiscards,
                             Table::kStripeRanges, Table::kUsage, Table::kVolumes, Table::kEvictedClients}) {
     scan_prefix(get_state(), make_key(table),
@@ -64,8 +74,8 @@ Leadership::Leadership(Replica& replica, ClusterClient& cluster, const LateSessi
   volumes.trash.start_clock(read_shard_record(get_state()).retention_clock());
   scan_prefix(get_state(), make_key(Table::kEntries, kTrashInode),
               [&](std::string_view key, std::string_view value) { mirror_write(key, value); });
-  // What the earlier leaders knew of open inodes is lost, unless they suspended the session. Their marks are below the
-  // first entry of this term.
+  // What the earlier leaders knew of open inodes is lost, unless they logged it for a late session. Their marks are
+  // below the first entry of this term.
   const InodeId last_inode_id = make_sharded_id(shard_id, read_shard_record(get_state()).last_inode_counter());
   for (const auto& [session_id, session] : sessions.get_sessions()) {
     if (placeholder_ids.contains(session_id)) {
@@ -105,11 +115,13 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
         const auto record = parse_record<proto::SessionRecord>(*value);
         const bool is_new = !sessions.get_sessions().contains(id);
         sessions.mirror(id, record);
+        mirror_open_orphans(*this, id, record);
         if (is_new && record.is_placeholder()) expose_orphans(*this, sessions.get(id));
       } else {
         read_leases.revoke_all(id);
         size_watches.remove_all(id);
         sessions.remove(id);
+        stored_open_orphans.erase(id);
       }
       break;
     case Table::kEvictedClients:
@@ -249,6 +261,17 @@ Task<Status> Leadership::resume_session(SessionId session_id) {
     DCFS_CO_RETURN_IF_ERROR(co_await propose(std::move(command)));
   }
   co_return Status();
+}
+
+// The session is not recorded again meanwhile, because it is not silent while a renewal runs.
+Task<Status> Leadership::resume_late_session(Session& session) {
+  proto::ShardCommand command;
+  command.set_resume_session_id(session.id);
+  ++session.running_renewal_count;
+  const Status status = (co_await propose(std::move(command))).get_status();
+  --session.running_renewal_count;
+  if (status.is_ok()) session.is_recorded_as_late = session.has_logged_late_exposures = false;
+  co_return status;
 }
 
 proto::LeasedAttributes Leadership::lease_attributes(const proto::Attributes& attributes, SessionId session_id) {

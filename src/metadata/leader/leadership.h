@@ -66,6 +66,8 @@ struct Leadership {
   Task<Status> wait_for_read_barrier(const proto::RequestHeader& header);
   // Returns once the session is not dormant.
   Task<Status> resume_session(SessionId session_id);
+  // Returns once the next leader does not take the session for late, and has no list of its exposures from that time.
+  Task<Status> resume_late_session(Session& session);
 
   // Returns `attributes`, which must be current, with a read lease if the session may have one.
   proto::LeasedAttributes lease_attributes(const proto::Attributes& attributes, SessionId session_id);
@@ -106,6 +108,9 @@ struct Leadership {
   std::set<InodeId> new_orphan_ids;  // log_orphan_holders() has not processed these.
   Condition orphan_added;
   std::map<InodeId, std::set<SessionId>> orphan_holders;  // The lists that are stored or proposed.
+  // By the dormant session whose record has the list, or will have it.
+  std::map<SessionId, proto::OpenOrphans> stored_open_orphans;
+  std::map<SessionId, proto::OpenOrphans> proposed_open_orphans;
   std::set<InodeId> discarding_inode_ids;
   std::map<InodeId, AllocationCount> allocation_counts;      // Of some of these.
   std::map<StripeId, StripeRangeGrant> stripe_range_grants;  // By the last id of the range.

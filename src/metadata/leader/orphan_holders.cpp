@@ -94,4 +94,22 @@ Task<Status> erase_incomplete_holder_lists(Leadership& leadership, SessionId ses
   co_return Status();
 }
 
+SessionId find_incomplete_orphan_list(const Leadership& leadership, SessionId session_id,
+                                      const google::protobuf::RepeatedField<uint64_t>& open_inode_ids) {
+  if (leadership.stored_open_orphans.empty() && leadership.proposed_open_orphans.empty()) return 0;
+  for (const InodeId inode_id : open_inode_ids) {
+    const auto orphan = leadership.orphans.find(inode_id);
+    if (orphan == leadership.orphans.end()) continue;
+    for (const auto* lists : {&leadership.stored_open_orphans, &leadership.proposed_open_orphans}) {
+      for (const auto& [dormant_id, list] : *lists) {
+        if (orphan->second.log_index() <= list.mark() && std::ranges::binary_search(list.session_ids(), session_id) &&
+            !std::ranges::binary_search(list.inode_ids(), inode_id)) {
+          return dormant_id;
+        }
+      }
+    }
+  }
+  return 0;
+}
+
 }  // namespace dcfs::metadata

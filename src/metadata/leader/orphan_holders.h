@@ -23,5 +23,9 @@ Task<> log_orphan_holders(Leadership& leadership);
 bool record_inode_access(Leadership& leadership, SessionId session_id, InodeId inode_id);
 // Returns once no list that record_inode_access() has found to omit the session is stored.
 Task<Status> erase_incomplete_holder_lists(Leadership& leadership, SessionId session_id);
+// Returns a dormant session whose stored or proposed OpenOrphans deny that `session_id` has one of `open_inode_ids`
+// open, or 0.
+SessionId find_incomplete_orphan_list(const Leadership& leadership, SessionId session_id,
+                                      const google::protobuf::RepeatedField<uint64_t>& open_inode_ids);
 
 }  // namespace dcfs::metadata

@@ -94,6 +94,21 @@ def test_an_evicted_mount_loses_its_lock_and_changes_nothing(cluster, mounts, is
     assert (cluster.mount() / "file").read_bytes() == b"synced" and os.listdir(other) == ["file"]
 
 
+def test_the_list_of_files_has_all_pages(cluster):
+    mount = cluster.mount()
+    with contextlib.ExitStack() as stack:
+        for index in range(700):
+            descriptor = stack.enter_context(open_descriptor(mount / str(index), os.O_CREAT | os.O_RDWR))
+            if index % 2:
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
+        expected = {(f"/{index}", index % 2 == 1) for index in range(700)}
+
+        def list_files():
+            return [(file["path"], file["locked"]) for file in find_client(cluster, mount, "--files")["open_files"]]
+
+        wait_until(lambda: sorted(list_files()) == sorted(expected))
+
+
 def test_an_eviction_needs_a_known_id_and_the_administrator_credential(cluster):
     mount = cluster.mount()
     for client_id, expected in [

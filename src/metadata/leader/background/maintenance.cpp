@@ -4,7 +4,6 @@
 #include <ranges>
 #include <unordered_set>
 
-#include "cluster/team_credentials.h"
 #include "common/timeouts.h"
 #include "metadata/leader/background/deletion_sender.h"
 #include "metadata/leader/open_stripe_ids.h"
@@ -53,7 +52,11 @@ proto::ShardCommand make_purge(const Leadership& leadership) {
   std::unordered_set<InodeId> open_inode_ids;
   std::vector<const Session*> silent_sessions;
   for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
-    if (leadership.sessions.is_absent(*session)) continue;
+    if (leadership.sessions.is_absent(*session)) {
+      if (!leadership.sessions.awaits_credential(*session)) continue;
+      for (const InodeId inode_id : session->get_listed_inodes()) open_inode_ids.insert(inode_id);
+      continue;
+    }
     open_inode_ids.insert(session->open_inode_ids.begin(), session->open_inode_ids.end());
     if (leadership.sessions.is_silent(*session)) {
       silent_sessions.push_back(session.get());
@@ -87,9 +90,7 @@ proto::ShardCommand make_session_closure(Leadership& leadership) {
   for (const auto& [session_id, session] : leadership.sessions.collect_irregular_sessions()) {
     if (session->has_unfinished_closure) command.set_close_session_id(session_id);
     // Its client may use its read leases until it has expired.
-    if (session->credential_id != 0 && session->is_expired() &&
-        find_active_credential(leadership.cluster.get_map(), session->credential_id).get_code() ==
-            ErrorCode::kPermissionDenied) {
+    if (session->is_expired() && leadership.sessions.has_revoked_credential(*session)) {
       session->is_closing = session->has_unfinished_closure = true;
       command.set_close_session_id(session_id);
     }
@@ -115,9 +116,11 @@ Task<> propose_periodically(Leadership& leadership, std::function<proto::ShardCo
 
 // If there are too many to list, the oldest count as a range.
 proto::ExposedInodes list_exposed_inodes(const Leadership& leadership, SessionId session_id, const Session& session) {
-  std::vector<InodeId> ids = leadership.read_leases.list_leased_inodes(session_id);
-  std::ranges::copy(session.open_inode_ids, std::back_inserter(ids));
-  std::ranges::copy(std::views::keys(session.exposures), std::back_inserter(ids));
+  std::vector<InodeId> ids = session.get_listed_inodes();
+  if (!leadership.sessions.is_absent(session) || !leadership.sessions.awaits_credential(session)) {
+    std::ranges::copy(leadership.read_leases.list_leased_inodes(session_id), std::back_inserter(ids));
+    std::ranges::copy(std::views::keys(session.exposures), std::back_inserter(ids));
+  }
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   proto::ExposedInodes inodes;
@@ -181,15 +184,19 @@ Task<> suspend_silent_sessions(Leadership& leadership) {
   if (sessions.empty()) co_return;
   report_lost_writers(leadership, sessions);
   describe_other_sessions(leadership, *command.mutable_exposed_inodes(0));
+  leadership.proposed_open_orphans[sessions.front()->id] = command.exposed_inodes(0).other_sessions();
   // After an error, either nothing was appended or this leadership is over.
   const bool is_applied = (co_await leadership.propose(std::move(command))).is_ok();
   for (const std::shared_ptr<Session>& session : sessions) session->is_becoming_dormant = false;
+  leadership.proposed_open_orphans.clear();
   if (is_applied && inode_count >= kMaxExposedInodeCount) co_await suspend_silent_sessions(leadership);
 }
 
-proto::ShardCommand::LateSessions mark_late_sessions(Leadership& leadership) {
-  proto::ShardCommand::LateSessions record;
+proto::ShardCommand mark_late_sessions(Leadership& leadership) {
+  proto::ShardCommand command;
+  proto::ShardCommand::LateSessions& record = *command.mutable_record_late_sessions();
   record.set_term(leadership.term);
+  size_t inode_count = 0;
   for (const auto& [session_id, session] : leadership.sessions.collect_irregular_sessions()) {
     if (session->is_dormant) continue;
     if (const Duration stall = leadership.sessions.get_write_recall_stall(*session); stall >= kMinRecordedStall) {
@@ -202,15 +209,19 @@ proto::ShardCommand::LateSessions mark_late_sessions(Leadership& leadership) {
     late_session.set_id(session_id);
     late_session.set_remaining_time_ns((session->expiry - get_time()) / 1ns);
     late_session.set_silence_ns(silence / 1ns);
+    if (inode_count >= kMaxExposedInodeCount || std::exchange(session->has_logged_late_exposures, true)) continue;
+    record.mutable_sessions()->SwapElements(command.exposed_inodes_size(), record.sessions_size() - 1);
+    inode_count += (*command.add_exposed_inodes() = list_exposed_inodes(leadership, session_id, *session)).ids_size();
   }
-  return record;
+  return command;
 }
 
-// Tells the other replicas for how long this leader has waited for sessions. See LateSessionTracker.
+// Tells the other replicas for how long this leader has waited for sessions, and what those may have open. See
+// LateSessionTracker.
 Task<> record_late_sessions(Leadership& leadership) {
   for (bool has_recorded_stalls = false;; co_await sleep_for(kMaintenanceInterval)) {
-    proto::ShardCommand command;
-    const auto& record = *command.mutable_record_late_sessions() = mark_late_sessions(leadership);
+    proto::ShardCommand command = mark_late_sessions(leadership);
+    const auto& record = command.record_late_sessions();
     const bool has_stalls = !record.recall_stalls_ns().empty();
     if (record.sessions().empty() && !has_stalls && !has_recorded_stalls) continue;
     if ((co_await leadership.propose(std::move(command))).is_ok()) has_recorded_stalls = has_stalls;

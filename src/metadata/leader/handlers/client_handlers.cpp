@@ -22,6 +22,31 @@ std::vector<std::shared_ptr<Session>> list_sessions(const Leadership& leadership
   return sessions;
 }
 
+// Returns the first kMaxFilesPerResponse files after `after_inode_id`, without their ids and paths.
+std::map<InodeId, proto::InspectClient::File> list_files(const Leadership& leadership,
+                                                         const std::vector<std::shared_ptr<Session>>& sessions,
+                                                         InodeId after_inode_id) {
+  std::map<InodeId, proto::InspectClient::File> files;
+  for (const std::shared_ptr<Session>& session : sessions) {
+    const std::vector<InodeId>& open_ids = session->open_inode_ids;
+    auto open_id = std::ranges::upper_bound(open_ids, after_inode_id);
+    for (int count = 0; count < kMaxFilesPerResponse && open_id != open_ids.end(); ++count)
+      files.try_emplace(*open_id++);
+    for (const Table table : {Table::kWriteLeases, Table::kSessionLocks}) {
+      int count = 0;
+      leadership.get_state().scan(make_key(table, session->id, after_inode_id) + '\0',
+                                  make_prefix_end(make_key(table, session->id)), [&](std::string_view key, auto) {
+                                    proto::InspectClient::File& file = files[get_key_id(key, 1)];
+                                    table == Table::kWriteLeases ? file.set_has_write_lease(true)
+                                                                 : file.set_has_locks(true);
+                                    return ++count < kMaxFilesPerResponse;
+                                  });
+    }
+  }
+  while (std::cmp_greater(files.size(), kMaxFilesPerResponse)) files.erase(std::prev(files.end()));
+  return files;
+}
+
 // Until then, the client or its kernel can still use the session's leases and locks.
 TimePoint get_last_use_time(const Session& session) {
   return session.expiry + std::max(session.page_invalidation_time, session.stored_page_invalidation_time);
@@ -56,20 +81,13 @@ Response<proto::InspectClient> handle_request(Leadership& leadership, const prot
   proto::InspectClient::Response response;
   response.set_is_known(!sessions.empty() || leadership.evicted_client_ids.contains(request.client_id()));
   if (!request.has_after_inode_id()) co_return response;
-  std::map<InodeId, proto::InspectClient::File> files;
-  for (const std::shared_ptr<Session>& session : sessions) {
-    for (const InodeId inode_id : session->open_inode_ids) files.try_emplace(inode_id);
-    scan_prefix(leadership.get_state(), make_key(Table::kWriteLeases, session->id),
-                [&](std::string_view key, auto) { files[get_key_id(key, 1)].set_has_write_lease(true); });
-    scan_prefix(leadership.get_state(), make_key(Table::kSessionLocks, session->id),
-                [&](std::string_view key, auto) { files[get_key_id(key, 1)].set_has_locks(true); });
+  std::vector<Task<std::string>> path_lookups;
+  for (const auto& [inode_id, file] : list_files(leadership, sessions, request.after_inode_id())) {
+    (*response.add_files() = file).set_inode_id(inode_id);
+    path_lookups.push_back(find_recorded_path(leadership, inode_id));
   }
-  for (auto entry = files.upper_bound(request.after_inode_id());
-       entry != files.end() && response.files_size() < kMaxFilesPerResponse; ++entry) {
-    proto::InspectClient::File& file = *response.add_files() = entry->second;
-    file.set_inode_id(entry->first);
-    file.set_path(co_await find_recorded_path(leadership, entry->first));
-  }
+  const std::vector<std::string> paths = co_await when_all(std::move(path_lookups));
+  for (int index = 0; index < response.files_size(); ++index) response.mutable_files(index)->set_path(paths[index]);
   co_return response;
 }
 

@@ -5,6 +5,7 @@
 #include "metadata/leader/mutation.h"
 #include "metadata/leader/volumes/quota_enforcement.h"
 #include "metadata/leader/volumes/volume_rules.h"
+#include "metadata/state/sessions.h"
 
 namespace dcfs::metadata {
 namespace {
@@ -116,6 +117,28 @@ Response<proto::CreateInode> handle_request(Leadership& leadership, const proto:
   *response.mutable_changes() = outcome.changes();
   *response.mutable_inode() = lease_outcome_attributes(leadership, outcome.inode(), request.header().session_id());
   if (outcome.has_write_lease()) *response.mutable_write_lease() = outcome.write_lease().order();
+  co_return response;
+}
+
+Response<proto::CreateInode> free_stripes_if_refused(Leadership& leadership, const proto::CreateInode::Request& request,
+                                                     CredentialId credential_id,
+                                                     Response<proto::CreateInode> creation) {
+  const Result<proto::CreateInode::Response> response = co_await creation;
+  const std::shared_ptr<Session> session = leadership.sessions.find(request.header().session_id());
+  if (!is_final_error(response.get_code()) || !session || session->credential_id != credential_id) co_return response;
+  // Only a logged refusal keeps a delayed copy of the request from creating the file.
+  std::ignore = co_await run_mutation(leadership, request.header(),
+                                      [&]() -> Task<Result<proto::Outcome>> { co_return response.get_status(); });
+  const std::optional<proto::Outcome> outcome = read_outcome(leadership.get_state(), request.header());
+  if (!outcome || outcome->error_code() == 0) co_return response;
+  proto::ShardCommand command;
+  command.mutable_header()->set_session_id(session->id);
+  for (const proto::Extent& extent : request.extents()) {
+    proto::Stripe& stripe = *command.mutable_commit()->add_abandoned_stripes() = extent.stripe();
+    stripe.clear_access_token();
+  }
+  // After an error, the stripes are collected once their range of ids is closed.
+  std::ignore = co_await leadership.propose(std::move(command));
   co_return response;
 }
 

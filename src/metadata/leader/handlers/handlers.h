@@ -34,6 +34,9 @@ Response<proto::GetExtendedAttributes> handle_request(Leadership& leadership,
 
 // In entry_handlers.cpp and rename_handler.cpp.
 Response<proto::CreateInode> handle_request(Leadership& leadership, const proto::CreateInode::Request& request);
+// Awaits `creation`, which serves `request`. After a refusal, it queues the deletion of the request's stripes.
+Response<proto::CreateInode> free_stripes_if_refused(Leadership& leadership, const proto::CreateInode::Request& request,
+                                                     CredentialId credential_id, Response<proto::CreateInode> creation);
 Response<proto::Link> handle_request(Leadership& leadership, const proto::Link::Request& request);
 Response<proto::Remove> handle_request(Leadership& leadership, const proto::Remove::Request& request);
 Response<proto::Rename> handle_request(Leadership& leadership, const proto::Rename::Request& request);

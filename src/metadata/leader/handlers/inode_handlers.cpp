@@ -103,6 +103,19 @@ bool may_change_attributes(const Leadership& leadership, const proto::Commit::Re
 
 Task<> hold_claim([[maybe_unused]] Claim claim, Duration duration) { co_await sleep_for(duration); }
 
+// A live client repeats the request after an error. One that is always late must not starve, so it then passes.
+Status check_caller_is_alive(Leadership& leadership, const proto::RequestHeader& header) {
+  const std::shared_ptr<Session> session = leadership.sessions.find(header.session_id());
+  if (!session) return {};
+  if (session->cancelled_request_ids.contains(header.request_id()))
+    return make_error(ErrorCode::kUnavailable, "the call of request {} was cancelled", header.request_id());
+  std::set<uint64_t>& postponed_ids = session->postponed_request_ids;
+  postponed_ids.erase(postponed_ids.begin(), postponed_ids.lower_bound(header.lowest_pending_request_id()));
+  if (leadership.sessions.get_silence(*session) < kMinLateSilence || !postponed_ids.insert(header.request_id()).second)
+    return {};
+  return make_error(ErrorCode::kUnavailable, "the session of request {} has missed a renewal", header.request_id());
+}
+
 Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
                                                  const proto::AcquireWriteLease::Request& request) {
   const InodeId inode_id = request.inode_id();
@@ -118,11 +131,7 @@ Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
     DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, inode_id, session_id));
   co_await leadership.sessions.wait_for_page_invalidations(inode_id, session_id);
   // If the client has died during these waits, its lease would delay the next claims until its session is silent.
-  if (const std::shared_ptr<Session> session = leadership.sessions.find(session_id);
-      session && session->cancelled_request_ids.contains(request.header().request_id()) && claim.has_waiters()) {
-    co_return make_error(ErrorCode::kUnavailable, "the call of request {} was cancelled",
-                         request.header().request_id());
-  }
+  if (claim.has_waiters()) DCFS_CO_RETURN_IF_ERROR(check_caller_is_alive(leadership, request.header()));
 
   const uint64_t max_end = get_max_lease_end(leadership, request);
   if (max_end < range.end) co_return Status(ErrorCode::kStaleVersion, "the volume has reached its byte limit");

@@ -25,17 +25,6 @@ Task<Result<std::shared_ptr<Session>>> find_session(Leadership& leadership, cons
   co_return make_session_closed_error(header.session_id());
 }
 
-// The session is not recorded again meanwhile, because it is not silent while a renewal runs.
-Task<Status> resume_late_session(Leadership& leadership, SessionId session_id, Session& session) {
-  proto::ShardCommand command;
-  command.set_resume_session_id(session_id);
-  ++session.running_renewal_count;
-  const Status status = (co_await leadership.propose(std::move(command))).get_status();
-  --session.running_renewal_count;
-  if (status.is_ok()) session.is_recorded_as_late = false;
-  co_return status;
-}
-
 bool is_extension_blocked(const Leadership& leadership, const Session& session) {
   return session.is_closing || !session.proposed_revocations.empty() ||
          !leadership.sessions.list_overdue_recalls(session).empty();
@@ -46,7 +35,7 @@ Task<Status> extend_session(Leadership& leadership, SessionId session_id, TimePo
   while (const std::shared_ptr<Session> session = leadership.sessions.find(session_id)) {
     if (leadership.evicted_client_ids.contains(session->client_id)) break;
     if (session->is_recorded_as_late) {
-      DCFS_CO_RETURN_IF_ERROR(co_await resume_late_session(leadership, session_id, *session));
+      DCFS_CO_RETURN_IF_ERROR(co_await leadership.resume_late_session(*session));
     } else if (session->is_dormant || session->is_becoming_dormant) {
       DCFS_CO_RETURN_IF_ERROR(co_await leadership.resume_session(session_id));
     } else if (is_extension_blocked(leadership, *session)) {
@@ -59,18 +48,24 @@ Task<Status> extend_session(Leadership& leadership, SessionId session_id, TimePo
   co_return make_session_closed_error(session_id);
 }
 
-// Returns true if a stored list of holders omits the session for any of `open_inode_ids`.
+// Returns true if a stored list of holders or of open orphans omits the session for any of `open_inode_ids`.
 bool record_accesses(Leadership& leadership, SessionId session_id,
                      const google::protobuf::RepeatedField<uint64_t>& open_inode_ids) {
-  bool is_omitted = false;
+  bool is_omitted = find_incomplete_orphan_list(leadership, session_id, open_inode_ids) != 0;
   for (const InodeId inode_id : open_inode_ids) is_omitted |= record_inode_access(leadership, session_id, inode_id);
   return is_omitted;
 }
 
-// Returns once no stored list of holders omits the session for any of `open_inode_ids`.
+// Returns once no such list omits the session for any of `open_inode_ids`.
 Task<Status> protect_open_inodes(Leadership& leadership, SessionId session_id,
                                  const google::protobuf::RepeatedField<uint64_t>& open_inode_ids) {
   if (!record_accesses(leadership, session_id, open_inode_ids)) co_return Status();
+  // That erases its list. Its next suspension stores a current one.
+  while (const SessionId dormant_id = find_incomplete_orphan_list(leadership, session_id, open_inode_ids)) {
+    proto::ShardCommand command;
+    command.set_resume_session_id(dormant_id);
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+  }
   co_return co_await erase_incomplete_holder_lists(leadership, session_id);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
 #include "common/ids.h"
 #include "common/units.h"
@@ -14,6 +15,9 @@ struct LateSessions {
   struct Unrenewed {
     TimePoint expiry;  // An upper bound, on this replica's clock.
     Duration silence{};
+    // From the `exposed_inodes` of a command, which belong to the first sessions of its `record_late_sessions`. They
+    // hold until the session is resumed.
+    std::shared_ptr<const proto::ExposedInodes> exposed_inodes;
   };
 
   std::map<SessionId, Unrenewed> unrenewed;

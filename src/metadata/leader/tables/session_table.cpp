@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "cluster/team_credentials.h"
 #include "common/timeouts.h"
 
 namespace dcfs::metadata {
@@ -55,6 +56,12 @@ bool Session::may_have_opened(InodeId inode_id, const proto::OrphanRecord& orpha
 bool Session::may_have_listed(InodeId inode_id) const {
   if (renewal_number > 0) return std::ranges::binary_search(open_inode_ids, inode_id);
   return exposures.contains(inode_id) || inode_id <= last_untracked_inode_id;
+}
+
+std::vector<InodeId> Session::get_listed_inodes() const {
+  std::vector<InodeId> inode_ids = open_inode_ids;
+  if (renewal_number == 0) std::ranges::copy(std::views::keys(exposures), std::back_inserter(inode_ids));
+  return inode_ids;
 }
 
 SessionTable::SessionTable(uint64_t term, const ClusterClient& cluster)
@@ -230,8 +237,27 @@ bool SessionTable::is_absent(const Session& session) const {
   return get_silence(session) >= (session.absence >= kMinAbsence ? kSessionTerm : kMinAbsence);
 }
 
+bool SessionTable::has_revoked_credential(const Session& session) const {
+  return session.credential_id != 0 && !is_reversibly_denied(session) &&
+         find_active_credential(cluster_.get_map(), session.credential_id).get_code() == ErrorCode::kPermissionDenied;
+}
+
+bool SessionTable::is_reversibly_denied(const Session& session) const {
+  if (session.credential_id == 0) return false;
+  // Without a map, the state is unknown.
+  if (cluster_.get_map().get_epoch() == 0) return true;
+  const proto::CredentialRecord* credential = cluster_.get_map().get_credentials().find(session.credential_id);
+  return credential != nullptr && (credential->state() == proto::CredentialRecord::EXPIRED ||
+                                   credential->state() == proto::CredentialRecord::SUSPENDED);
+}
+
+bool SessionTable::awaits_credential(const Session& session) const {
+  return is_reversibly_denied(session) || session.last_denial_time > get_time() - kMinAbsence;
+}
+
 void SessionTable::advance_absences(Duration interval) {
   for (const auto& [session_id, session] : collect_irregular_sessions()) {
+    if (is_reversibly_denied(*session)) session->last_denial_time = get_time();
     if (is_silent(*session)) session->absence += interval;
   }
 }

@@ -56,6 +56,8 @@ struct Session {
   bool may_have_opened(InodeId inode_id, const proto::OrphanRecord& orphan) const;
   // True if the inode is in the client's latest list of open ones, or if this leader does not know that list.
   bool may_have_listed(InodeId inode_id) const;
+  // Returns the client's latest list of open inodes, or a superset of it that an earlier leader has logged.
+  std::vector<InodeId> get_listed_inodes() const;
 
   SessionId id = 0;
   std::string host_name;
@@ -78,6 +80,8 @@ struct Session {
   Duration absence{};
   Duration stored_absence{};
   Duration stored_page_invalidation_time{};
+  TimePoint last_denial_time = TimePoint::min();  // When its credential was last seen expired or suspended.
+  bool has_logged_late_exposures = false;         // See LateSessions::Unrenewed. No response may add to them.
 
   uint64_t revocation_count = 0;  // Of its read leases.
   std::map<RevocationKey, proto::Revocation> revocations;
@@ -101,6 +105,8 @@ struct Session {
 
   // The requests whose call was cancelled, or lost its connection. They have no deadline until they are repeated.
   std::set<uint64_t> cancelled_request_ids;
+  // The requests for write leases that were refused because the session was late. That happens once to each.
+  std::set<uint64_t> postponed_request_ids;
 
   uint64_t last_sent_mark = 0;
   // By inode, `last_sent_mark` at the time. A list with a higher mark supersedes an exposure.
@@ -158,6 +164,10 @@ class SessionTable {
   bool is_silent(const Session& session) const;
   // True after minutes of silence. The session then no longer keeps unlinked files from being purged.
   bool is_absent(const Session& session) const;
+  // True while its credential is expired or suspended, and for as long after an extension as any client has to return.
+  // Its client cannot renew it, so it keeps the listed inodes even if it is absent.
+  bool awaits_credential(const Session& session) const;
+  bool has_revoked_credential(const Session& session) const;
   // Call it at most once per `interval`.
   void advance_absences(Duration interval);
   // True if the session is silent, and its record lacks that or much of its absence.
@@ -205,6 +215,7 @@ class SessionTable {
   };
 
   void mark_irregular(Session& session);
+  bool is_reversibly_denied(const Session& session) const;
   // No client can write while the manager's election waits, because the drives open only under a manager.
   TimePoint get_last_write_stall_end() const;
   Duration get_recall_stall(const Session& session, const PendingRecall& pending) const;

@@ -128,7 +128,9 @@ void WriteLeaseTable::recall_if_fragmented(InodeId inode_id, SessionId session_i
 }
 
 void WriteLeaseTable::request_release(InodeId inode_id) {
-  for (const auto& [begin, lease] : files_.at(inode_id).leases) {
+  const auto file = files_.find(inode_id);
+  if (file == files_.end()) return;
+  for (const auto& [begin, lease] : file->second.leases) {
     add_recall(lease.session_id, inode_id, kWholeFile, lease.order, /*is_optional=*/true);
   }
 }

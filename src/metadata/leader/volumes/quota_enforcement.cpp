@@ -7,6 +7,9 @@ namespace dcfs::metadata {
 namespace {
 
 constexpr Duration kRecallInterval = timeouts::kSessionRenewalInterval / 5;
+// After checking this many leased files, the leader pauses for a multiple of the processor time that it took.
+constexpr size_t kFilesPerSlice = 256;
+constexpr int kSlicePauseFactor = 9;
 // A file that was unlinked and is not open is purged within this time.
 constexpr Duration kMaxPurgeWait = timeouts::kSessionTerm;
 // Bounds the search for the first hole. A longer run of extents counts as ending there.
@@ -106,12 +109,19 @@ uint64_t get_max_lease_end(const Leadership& leadership, const proto::AcquireWri
 
 // A file's leases are recalled once, and again whenever it has grown. Those granted since cover only allocated blocks.
 Task<> recall_leases_over_quota(Leadership& leadership) {
+  const Executor& executor = Executor::get_current();
   std::map<InodeId, uint64_t> recalled_files;  // Their allocated bytes at the recall.
   while (true) {
     co_await sleep_for(kRecallInterval);
     const std::map<InodeId, uint64_t> earlier_files = std::exchange(recalled_files, {});
     if (!has_full_volume(leadership.volumes)) continue;
+    Duration start_cpu_time = executor.get_cpu_time();
+    size_t file_count = 0;
     for (const InodeId inode_id : leadership.write_leases.list_inodes()) {
+      if (++file_count % kFilesPerSlice == 0) {
+        co_await sleep_for(kSlicePauseFactor * (executor.get_cpu_time() - start_cpu_time));
+        start_cpu_time = executor.get_cpu_time();
+      }
       const auto inode = read_inode(leadership.get_state(), inode_id);
       if (!inode.is_ok() || !leadership.volumes.has_reached_byte_limit(inode->attributes().volume_id())) continue;
       const uint64_t allocated_bytes = recalled_files[inode_id] = inode->attributes().allocated_bytes();

@@ -163,6 +163,21 @@ TEST_F(MetadataLeaseTest, AClientThatDiesWhileItWaitsForAWriteLeaseDoesNotDelayT
   EXPECT_LT(to_seconds(get_simulated_time() - release_time), 0.1);
 }
 
+TEST_F(MetadataLeaseTest, AClientWhoseHostFailsWhileItWaitsForAWriteLeaseDoesNotDelayTheNextWriter) {
+  ProtocolClient& third = add_client();
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  first.answers_recalls = false;
+  start_acquire(second);
+  get_simulator().run_for(50ms);
+  const auto acquisition = start_acquire(third);
+  get_simulator().set_host_isolated(second.get_host(), true);
+  get_simulator().run_for(1s);
+  const TimePoint release_time = get_simulated_time();
+  first.release_recalled_leases();
+  ASSERT_TRUE(third.wait(acquisition).is_ok());
+  EXPECT_LT(to_seconds(get_simulated_time() - release_time), 0.1);
+}
+
 TEST_F(MetadataLeaseTest, AnAbsentSessionIsClosedUnlessItHasWriteLeases) {
   ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
   first.is_renewing = second.is_renewing = false;

@@ -455,5 +455,67 @@ TEST_F(OpenOrphanTest, ClientsThatKeepConnectingDoNotDelayAPurge) {
   EXPECT_TRUE(is_purged(inode_));
 }
 
+TEST_F(OpenOrphanTest, AFileThatIsReopenedAfterItsUnlinkOutlastsItsCrashedHolderDuringAPauseAtAFailover) {
+  TestClient parent(cluster);
+  parent.open(inode_, kReadOnly);
+  remove_file("/file");
+  run_for(2s);
+  cluster.crash_client(parent.get_client());
+  run_for(10s);
+  restart_all_servers();
+  holder_.open(write_file("/other", 1000), kReadOnly);
+  run_for(4min);
+  const FileHandle handle = holder_.open(inode_, {.may_be_unlinked = true});
+  holder_process_.pause();
+  restart_all_servers();
+  run_for(2min);
+  holder_process_.resume();
+  ASSERT_FALSE(is_purged(inode_));
+  expect_readable(handle);
+}
+
+TEST_F(OpenOrphanTest, AClientThatPausesShortlyBeforeAFailoverKeepsOnlyItsOwnFiles) {
+  run_for(15s);
+  for (const bool restarts_all_servers : {false, true}) {
+    const InodeId other_inode = write_file("/other", 1000);
+    const InodeId own_inode = write_file("/own", 1000);
+    run_for(2s);
+    const FileHandle handle = holder_.open(own_inode, kReadOnly);
+    holder_process_.pause();
+    run_for(1500ms);
+    restarts_all_servers ? restart_all_servers() : crash_leader();
+    run_for(10s);
+    remove_file("/own");
+    remove_file("/other");
+    run_for(2s);
+    EXPECT_TRUE(is_purged(other_inode));
+    holder_process_.resume();
+    EXPECT_EQ(holder_.read(handle, 0, kMiB).size(), 1000);
+    run_for(1min);
+  }
+}
+
+TEST_F(OpenOrphanTest, AFileThatALateSessionLooksUpOutlastsAFailover) {
+  run_for(15s);
+  SimulatedClient& caller = cluster.get_administrator();
+  const RaftGroupId raft_group = get_raft_group_of_shard(0);
+  proto::OpenSession::Request opening;
+  opening.set_opening_id(1);
+  const auto session =
+      cluster.run(caller, [&] { return caller.cluster->call_leader<proto::OpenSession>(raft_group, opening, 5s); });
+  run_for(1500ms);
+  proto::GetAttributes::Request request;
+  request.mutable_header()->set_session_id(session->session_id());
+  request.set_inode_id(inode_);
+  ASSERT_TRUE(
+      cluster.run(caller, [&] { return caller.cluster->call_leader<proto::GetAttributes>(raft_group, request, 5s); })
+          .is_ok());
+  crash_leader();
+  run_for(10s);
+  remove_file("/file");
+  run_for(10s);
+  EXPECT_FALSE(is_purged(inode_));
+}
+
 }  // namespace
 }  // namespace dcfs

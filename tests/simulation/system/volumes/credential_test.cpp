@@ -71,6 +71,13 @@ class CredentialTest : public testing::Test, public VolumeFixture {
     return cluster.run(client, [&] { return read_file(*client.file_system, own, "file"); }).get_code();
   }
 
+  int64_t get_unlinked_bytes() {
+    const auto response = administer(list_volumes, 5s);
+    int64_t byte_count = 0;
+    for (const auto& volume : response->volumes()) byte_count += volume.usage().unlinked_bytes();
+    return byte_count;
+  }
+
   // Calls the shard of `inode` directly and through a relay, which must give the same code.
   template <typename Method>
   ErrorCode call_shard(SimulatedClient& client, InodeId inode, Method::Request request) {
@@ -265,6 +272,80 @@ TEST_F(CredentialTest, ARevocationEndsAReadThatIsFetchingPieces) {
   cluster.set_drives_reachable(team, true);
   run_for(2s);
   EXPECT_EQ(code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(CredentialTest, AnExpiredCredentialKeepsOnlyItsOpenFilesUntilItIsExtended) {
+  const InodeId late_file = write_file("/own/late", 1000);
+  const InodeId closed_file = write_file("/own/closed", 1000);
+  SimulatedClient& team = add_team("team", {"own:ro"}, 20s);
+  FileSystem& files = *team.file_system;
+  const FileHandle handle = *cluster.run(team, [&] { return files.open(own_file, kReadOnly); });
+  const FileHandle late_handle = *cluster.run(team, [&] { return files.open(late_file, kReadOnly); });
+  ASSERT_TRUE(cluster.run(team, [&] { return files.get_attributes(closed_file); }).is_ok());
+  remove_file("/own/file");
+  run_for(340s);
+  cluster.crash_server(cluster.find_leader(get_raft_group_of_shard(get_owner_shard(own_file))));
+  remove_file("/own/late");
+  remove_file("/own/closed");
+  run_for(20s);
+  EXPECT_EQ(get_unlinked_bytes(), 101'000);
+  ASSERT_TRUE(update_team("team", /*revokes=*/false, 1h).is_ok());
+  run_for(20s);
+  for (const FileHandle open_handle : {handle, late_handle}) {
+    EXPECT_EQ(cluster.run(team, [&] { return files.read(open_handle, 0, 1000); }).get_status().get_message(), "");
+    ASSERT_TRUE(cluster.run(team, [&] { return files.close(open_handle); }).is_ok());
+  }
+  run_for(3s);
+  EXPECT_EQ(get_unlinked_bytes(), 0);
+}
+
+TEST_F(CredentialTest, TheRevocationOfAnExpiredCredentialFreesItsOpenFiles) {
+  SimulatedClient& team = add_team("team", {"own:ro"}, 5s);
+  ASSERT_TRUE(cluster.run(team, [&] { return team.file_system->open(own_file, kReadOnly); }).is_ok());
+  remove_file("/own/file");
+  run_for(20s);
+  EXPECT_EQ(get_unlinked_bytes(), 100'000);
+  ASSERT_TRUE(update_team("team", /*revokes=*/true).is_ok());
+  EXPECT_EQ(get_unlinked_bytes(), 0);
+}
+
+TEST_F(CredentialTest, AnExpiryEndsAWaitForALockAndReleasesTheHeldLocks) {
+  const InodeId held_file = write_file("/own/held", 1);
+  SimulatedClient& team = add_team("team", {"own:rw"}, 1h);
+  const auto lock_file = [](FileSystem& files, InodeId inode) -> Task<Status> {
+    DCFS_CO_RETURN_IF_ERROR(co_await files.open(inode, kReadOnly));
+    proto::SetLock::Request request;
+    request.set_inode_id(inode);
+    request.set_wait_ms(20'000);
+    request.mutable_lock()->set_type(proto::FileLock::EXCLUSIVE);
+    request.mutable_lock()->mutable_range()->set_end(1);
+    DCFS_CO_ASSIGN_OR_RETURN(const auto conflict, co_await files.set_lock(request));
+    co_return conflict ? Status(ErrorCode::kWouldBlock, "the lock is held") : Status();
+  };
+  ASSERT_TRUE(writer.run([&](FileSystem& files) { return lock_file(files, own_file); }).is_ok());
+  ASSERT_TRUE(cluster.run(team, [&] { return lock_file(*team.file_system, held_file); }).is_ok());
+  std::optional<ErrorCode> code;
+  team.process->run_function([&] {
+    team.scope->spawn([&]() -> Task<> { code = (co_await lock_file(*team.file_system, own_file)).get_code(); });
+  });
+  ASSERT_TRUE(update_team("team", /*revokes=*/false, 100ms).is_ok());
+  run_for(1s);
+  EXPECT_EQ(code, ErrorCode::kPermissionDenied);
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  EXPECT_TRUE(writer.run([&](FileSystem& files) { return lock_file(files, held_file); }).is_ok());
+  EXPECT_LT(cluster.get_simulator().get_time() - start_time, 2s);
+}
+
+TEST_F(CredentialTest, ARefusedCreationKeepsNoStripe) {
+  SimulatedClient& team = add_team("team", {"own:rw"});
+  run_for(2s);
+  const uint64_t initial_bytes = get_status().used_raw_bytes();
+  const auto created = cluster.run(team, [&] {
+    return team.file_system->create_complete_file(kRootInode, "new", {.mode = S_IFREG}, make_test_data(100'000, 1));
+  });
+  EXPECT_EQ(created.get_code(), ErrorCode::kPermissionDenied);
+  run_for(5s);
+  EXPECT_EQ(get_status().used_raw_bytes(), initial_bytes);
 }
 
 }  // namespace

@@ -91,5 +91,33 @@ TEST_F(VolumeTest, TheUsageIncludesARemovalThatHasJustReturned) {
   }
 }
 
+TEST_F(VolumeTest, AChangeThatAForwardingServerDelaysUndoesNoLaterOne) {
+  constexpr RaftGroupId kRaftGroup = get_raft_group_of_shard(kRootShard);
+  add_volume("team");
+  run_for(15s);
+  Simulator& simulator = cluster.get_simulator();
+  const SimulatedServer& leader = cluster.get_server(cluster.find_leader(kRaftGroup));
+  simulator.set_link_blocked(cluster.get_administrator().host, leader.host, true);
+  for (const bool is_paused : {true, false}) {
+    proto::UpdateVolume::Request request;
+    request.set_volume_id(*administer(find_volume, "team"));
+    const Address address =
+        administer([](ClusterClient& client) -> Task<Address> { co_return client.get_leader_route(kRaftGroup).relay; });
+    ServerId id = 0;
+    while (cluster.get_server(id).record.address() != address) ++id;
+    SimulatedServer& forwarder = cluster.get_server(id);
+    is_paused ? forwarder.process->pause() : simulator.set_link_blocked(forwarder.host, leader.host, true);
+    for (const uint64_t byte_limit : {kMiB, 2 * kMiB}) {
+      *request.mutable_settings() = make_limits(byte_limit);
+      ASSERT_TRUE(administer([&](ClusterClient& client) {
+                    return client.call_leader<proto::UpdateVolume>(kRaftGroup, request, 25s);
+                  }).is_ok());
+    }
+    is_paused ? forwarder.process->resume() : simulator.set_link_blocked(forwarder.host, leader.host, false);
+    run_for(5s);
+    EXPECT_EQ(administer(list_volumes, 5s)->volumes(0).record().settings().byte_limit(), 2 * kMiB) << is_paused;
+  }
+}
+
 }  // namespace
 }  // namespace dcfs

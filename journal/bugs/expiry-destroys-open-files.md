@@ -1,0 +1,10 @@
+# An expiry that `extend` reversed destroyed open files (E79)
+
+- **Found by** a tester (a model).
+- **Symptom.** A synced, unlinked file gave `ESTALE` after `credential extend`. A wait for a lock gave `EIO` after 7 s, and not `EACCES` within 2 s.
+- **Cause.** A shard closed the sessions of an expired or suspended credential like those of a revoked one. The wait was a long poll that nothing ended.
+- **Fix.** Such a session is silent like any other, so it loses its locks and leases when they are needed. Once it is absent, it still keeps the files of its last list, until 5 minutes after an extension, or a revocation.
+  It keeps no other file for longer than a crashed client does, because a credential may stay expired for good. A wait for a lock returns the shard's refusal: the client has given up the session of that request.
+- **Cost.** Deleted files that were open keep their space until the credential is extended or revoked. After a failover in the first 5 minutes, the shard cannot tell the cached files from the open ones, and keeps both.
+- **Limit.** A file that was opened after the last renewal, within 0.5 s of the expiry, is kept for 5 minutes.
+- **Tests.** `CredentialTest`: `AnExpiredCredentialKeepsOnlyItsOpenFilesUntilItIsExtended`, `TheRevocationOfAnExpiredCredentialFreesItsOpenFiles` and `AnExpiryEndsAWaitForALockAndReleasesTheHeldLocks`.
