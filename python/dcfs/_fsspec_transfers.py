@@ -11,7 +11,7 @@ import os
 import posixpath
 import re
 import stat
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Collection, Hashable
 from dataclasses import dataclass
 from glob import has_magic
 from pathlib import PurePosixPath
@@ -83,6 +83,12 @@ def _make_file_identifier(file_system: Any) -> Callable[[str], Hashable]:
     return identify_file
 
 
+def _identify_version(file_system: Any, path: str) -> tuple[int, int] | None:
+    """Has one value for an unchanged regular file and its path on a mount, whose device number differs."""
+    status: os.stat_result | None = file_system._find_status(path, follow_symlinks=True)
+    return (status.st_ino, status.st_ctime_ns) if status and stat.S_ISREG(status.st_mode) else None
+
+
 class LocalFiles(local.LocalFileSystem):  # type: ignore[misc]
     """Has the methods of DcfsFileSystem that a Transfer needs."""
 
@@ -93,7 +99,8 @@ class LocalFiles(local.LocalFileSystem):  # type: ignore[misc]
         return os.path.realpath(path)
 
     def _find_status(self, path: str, follow_symlinks: bool) -> os.stat_result | None:
-        return os.stat(path, follow_symlinks=follow_symlinks) if os.path.lexists(path) else None
+        is_present = os.path.exists(path) if follow_symlinks else os.path.lexists(path)
+        return os.stat(path, follow_symlinks=follow_symlinks) if is_present else None
 
     def _list_tree(self, path: str, maxdepth: int | None) -> list[str]:
         return list(self.find(path, maxdepth, withdirs=True))
@@ -160,11 +167,20 @@ class Transfer:
             source_by_target = {identify_target(path): path for path, _ in pairs}
         elif self.target_file_system._intrans:  # A transaction replaces a link instead of following it.
             identify_target = make_entry_identifier(self.target_file_system)
+        else:
+            source_by_target = {identify_target(target): path for target, path in self._find_mounted_sources(pairs)}
         for path, target_path in pairs:
             other_path = source_by_target.setdefault(identify_target(target_path), path)
             if other_path != path and not self.source_file_system.isdir(path):
                 raise ValueError(f"the target {target_path} of {path} is also another source or target")
         return list(pairs)
+
+    def _find_mounted_sources(self, pairs: Collection[tuple[str, str]]) -> list[tuple[str, str]]:
+        """Returns each target that is a source through a mount, with that source."""
+        target_by_version = {_identify_version(self.target_file_system, target): target for _, target in pairs}
+        target_by_version.pop(None, None)
+        versions = ((_identify_version(self.source_file_system, path), path) for path, _ in pairs if target_by_version)
+        return [(target_by_version[version], path) for version, path in versions if version in target_by_version]
 
     def _list_descendants(self, root: str, source: Any) -> list[str]:
         file_system, depth = self.source_file_system, self.maxdepth

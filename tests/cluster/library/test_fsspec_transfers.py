@@ -382,3 +382,15 @@ def test_a_directory_with_two_dots_in_its_path_stays_inside_its_target(file_syst
     target_system.pipe_file(f"{tmp_path}/target/notes", b"kept")
     getattr(file_system, method_name)(f"{tmp_path}/data/run/..", f"{tmp_path}/target/output", recursive=True)
     assert read_tree(target_system, f"{tmp_path}/target") == {"notes": "kept", "output/notes": "copied"}
+
+
+@pytest.mark.parametrize("method_name", ["get", "put"])
+def test_a_transfer_through_a_mount_overwrites_no_other_source(cluster, file_system, method_name):
+    file_system.pipe({"/1": b"1", "/2": b"2"})
+    mount = str(cluster.mount())
+    source_root, target_root = (mount, "") if method_name == "put" else ("", mount)
+    with pytest.raises(ValueError, match="also another source or target"):
+        getattr(file_system, method_name)(
+            [f"{source_root}/1", f"{source_root}/2"], [f"{target_root}/2", f"{target_root}/3"]
+        )
+    assert read_tree(file_system, "/") == {"1": "1", "2": "2"}
