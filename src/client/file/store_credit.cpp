@@ -22,8 +22,7 @@ Task<Result<StoreCredit::Increment>> StoreCredit::reserve_for_read(uint64_t leng
   if (reserved_length_ > kMaxContendedLength && scheduler_.is_space_exhausted()) co_await drain_pages();
   if (reserved_length_ >= kMaxReservedLength) co_return Increment();
   Increment increment{.reservation = {}, .length = length};
-  std::optional<Status> status = co_await run_with_deadline(
-      scheduler_.reserve_space(length, get_time(), increment.reservation), get_time() + kManagerTimeout);
+  std::optional<Status> status = co_await try_reserve(increment);
   if (status && status->get_code() == ErrorCode::kNoSpace) {
     // The space for the pages that have only been loaded may suffice.
     co_await drain_pages();
@@ -44,6 +43,7 @@ void StoreCredit::add_increment(Increment increment) {
 
 // The kernel repeats no write-back, so an outage must not fail it. It then goes without new credit.
 Task<Result<WriteReservation>> StoreCredit::reserve_for_write_back(const ShardSession& session, uint64_t length) {
+  if (is_recovering_) co_return co_await scheduler_.reserve_memory(session, length);
   while (session.is_valid() && (!is_draining_ || reserved_length_ == 0)) {
     const bool has_credit = reserved_length_ > 0;
     Result<WriteReservation> reservation =
@@ -66,11 +66,22 @@ Task<Result<WriteReservation>> StoreCredit::reserve_for_write_back(const ShardSe
 void StoreCredit::start_recovery() {
   const uint64_t length = pages_.count_writable_bytes(kMaxReservedLength);
   if (length == 0) return;
+  is_recovering_ = true;
   tasks_.spawn([this, length]() -> Task<> {
     Increment increment{.reservation = {}, .length = length};
-    if ((co_await scheduler_.reserve_space(length, TimePoint::max(), increment.reservation)).is_ok())
+    const std::optional<Status> status = co_await try_reserve(increment);
+    if (status && status->is_ok()) {
       add_increment(std::move(increment));
+    } else {
+      co_await drain_pages();
+    }
+    is_recovering_ = false;
   });
+}
+
+Task<std::optional<Status>> StoreCredit::try_reserve(Increment& increment) {
+  co_return co_await run_with_deadline(scheduler_.reserve_space(increment.length, get_time(), increment.reservation),
+                                       get_time() + kManagerTimeout);
 }
 
 Task<> StoreCredit::drain_pages() {

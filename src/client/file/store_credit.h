@@ -25,12 +25,14 @@ class StoreCredit {
   // Call it once those pages count as writable.
   void add_increment(Increment increment);
   Task<Result<WriteReservation>> reserve_for_write_back(const ShardSession& session, uint64_t length);
-  // Starts to reserve space for the writable pages of an earlier program of the mount.
+  // Starts to reserve space for the writable pages of an earlier program of the mount. Without space, it drops them.
   void start_recovery();
   // Returns the space for the pages that have been dropped. That also happens periodically.
   void release_excess();
 
  private:
+  // Returns nothing if the manager does not answer soon.
+  Task<std::optional<Status>> try_reserve(Increment& increment);
   Task<> drain_pages();
   void start_draining();
   Task<> release_excess_periodically();
@@ -39,7 +41,8 @@ class StoreCredit {
   CachedPages& pages_;
   WriteReservation reservation_;
   uint64_t reserved_length_ = 0;
-  bool is_draining_ = false;  // Space has run out, and no page has been read since.
+  bool is_draining_ = false;    // Space has run out, and no page has been read since.
+  bool is_recovering_ = false;  // The manager still counts the earlier program's credit, which covers the write-backs.
   bool is_timer_running_ = false;
   TaskScope tasks_;
 };

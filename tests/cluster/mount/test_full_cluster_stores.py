@@ -63,6 +63,24 @@ def test_stores_to_pages_from_before_an_upgrade_survive_on_a_full_cluster(small_
     assert (other / "file").read_bytes().count(b"s") == stored_size
 
 
+def test_an_upgrade_that_gets_no_credit_for_its_pages_drops_them(small_cluster):
+    mount, other = small_cluster.mount(), small_cluster.mount()
+    statistics = os.statvfs(mount)
+    size = statistics.f_bavail * statistics.f_frsize // 3 // MIB * MIB
+    (mount / "file").write_bytes(b"o" * size)
+    with map_file(mount / "file") as (_, mapping):
+        assert mapping[:] == b"o" * size
+        mapping[:MIB] = b"s" * MIB
+        time.sleep(1.5)  # The manager learns of the reservation with the next renewal.
+        upgrade_mount(mount)
+        with contextlib.suppress(OSError), open(other / "large", "wb", buffering=0) as file:
+            while True:
+                file.write(bytes(MIB))
+        stored_size = store_bytes(mapping)
+        mapping.flush()
+    assert (other / "file").read_bytes().count(b"s") == max(MIB, stored_size)
+
+
 def test_stores_that_fill_the_cluster_survive(small_cluster):
     mount, size = small_cluster.mount(), 512 * MIB
     (mount / "file").touch()
