@@ -86,6 +86,7 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
   file_system.attach_restart_log(channel.get_restart_memory().get_log_memory(), RestartMemory::kLogSize);
   // Timeouts need the right to inspect each caller.
   if (!fuse_options.is_unprivileged) state.directory_timeouts.start(fuse_options.caches_directory_attributes);
+  if (!fuse_options.is_unprivileged) state.raised_sizes.start();
   if (inherited) {
     DCFS_RETURN_IF_ERROR(server->take_over(*inherited, supervisor));
     return server;
@@ -184,7 +185,8 @@ void RequestServer::start_operation(fuse_req_t request, Arguments... arguments) 
   if constexpr (!kIsRead<kOperation>) server.state_->sizes.end_read_call(fuse_req_ctx(request)->pid);
   server.operations_.start(request, [&](Request& started) {
     if (server.file_system_.squashes_root()) started.squash_root();
-    return (unwrap_group(server.*kGroup).*kOperation)(started, copy_argument(arguments)...);
+    return server.state_->raised_sizes.run_after_check(
+        (unwrap_group(server.*kGroup).*kOperation)(started, copy_argument(arguments)...));
   });
 }
 

@@ -128,10 +128,7 @@ Task<> KernelNotifier::raise_size(InodeId inode, uint64_t size, bool keeps_repli
   start_job(*threads_, progress, [progress, inode, size, keeps_replies](int device) {
     if (!keeps_replies) invalidate_attributes(device, inode);
     progress->thread_id = ::gettid();
-    // Only a STORE of at least one byte raises the size, and it does so before it copies. That byte must not replace
-    // one in a mapped page, so its source address is null and the copy fails.
-    send_notification(device, FUSE_NOTIFY_STORE, fuse_notify_store_out{.nodeid = inode, .offset = size - 1, .size = 1},
-                      {nullptr, 1});
+    raise_cached_size(device, inode, size);
   });
   co_await wait_until_finished_or_blocked(*progress);
 }

@@ -5,6 +5,7 @@
 #include "fuse/coherence/kernel_ownerships.h"
 #include "fuse/coherence/nested_mounts.h"
 #include "fuse/coherence/page_cache.h"
+#include "fuse/coherence/raised_sizes.h"
 #include "fuse/coherence/rename_detector.h"
 #include "fuse/coherence/split_io_tracker.h"
 #include "fuse/coherence/truncation_guard.h"
@@ -30,6 +31,7 @@ struct MountState {
         nested_mounts(file_system, nodes, file_locations, notifier, channel.get_mount_point()),
         truncations(file_system, channel, sizes),
         pages(file_system, channel, notifier, sizes, truncations, std::move(memory)),
+        raised_sizes(channel.get_restart_memory(), pages, sizes),
         directory_timeouts(file_system, channel.get_descriptor(), nodes, ownerships, pages),
         split_io_tracker(
             file_system, [this](InodeId inode) { return notifier.try_wait_for_write_calls(inode); },
@@ -64,6 +66,7 @@ struct MountState {
   Truncations truncations;
   TruncationGuard truncation_guard;
   PageCache pages;
+  RaisedSizes raised_sizes;
   DirectoryTimeouts directory_timeouts;
   SplitIoTracker split_io_tracker;
 };

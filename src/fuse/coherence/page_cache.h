@@ -66,6 +66,8 @@ class PageCache : public KernelCache {
   void record_cached_pages(InodeId inode, Range range, bool is_writable) override;
   void record_absent_pages(InodeId inode, Range range) override { records_.remove_pages(inode, range); }
 
+  // Tells the supervisor whether it may raise the cached size of `inode`.
+  void set_read_only(InodeId inode, bool is_read_only) { records_.set_read_only(inode, is_read_only); }
   // Tells the supervisor whether the kernel may have attributes of the directory `node` with a timeout.
   void set_directory_cached(uint64_t node, bool is_cached) {
     records_.set_directory_cached(node, is_cached);

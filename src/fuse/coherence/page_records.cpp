@@ -1,5 +1,6 @@
 #include "fuse/coherence/page_records.h"
 
+#include <unordered_map>
 #include <unordered_set>
 
 namespace dcfs::fuse {
@@ -15,10 +16,14 @@ void PageRecords::set_directory_cached(uint64_t node, bool is_cached) {
   set_node_record(Kind::kDirectory, node, is_cached);
 }
 
+void PageRecords::set_read_only(InodeId inode, bool is_read_only) {
+  set_node_record(Kind::kReadOnlyFile, inode, is_read_only);
+}
+
 void PageRecords::set_node_record(Kind kind, uint64_t node, bool exists) {
   if (exists) {
-    node_indexes_.emplace(node, add_record(kind, node, {}));
-  } else if (const auto entry = node_indexes_.extract(node)) {
+    node_indexes_.emplace(std::pair(kind, node), add_record(kind, node, {}));
+  } else if (const auto entry = node_indexes_.extract({kind, node})) {
     erase_record(entry.mapped());
   }
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <unordered_map>
 #include <vector>
 
 #include "client/types/kernel_state.h"
@@ -26,6 +25,7 @@ class PageRecords {
 
   void set_open(InodeId inode, bool is_open);
   void set_directory_cached(uint64_t node, bool is_cached);
+  void set_read_only(InodeId inode, bool is_read_only);
   void add_pages(InodeId inode, Range range, bool is_writable);
   void remove_pages(InodeId inode, Range range);
   // Returns the parts of `range` in which the kernel may have writable pages.
@@ -41,7 +41,7 @@ class PageRecords {
   void erase_record(size_t index);
 
   const std::unique_ptr<SupervisorMemory> memory_;
-  std::unordered_map<uint64_t, size_t> node_indexes_;            // Of the open files and the cached directories.
+  std::map<std::pair<Kind, uint64_t>, size_t> node_indexes_;     // Of the records without a range.
   std::map<std::pair<InodeId, uint64_t>, size_t> page_indexes_;  // By the end of each range. The ranges are disjoint.
   std::vector<size_t> unused_indexes_;                           // Below `next_index_`.
   size_t next_index_ = 0;

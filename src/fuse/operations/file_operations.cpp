@@ -123,6 +123,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
     co_await state_.sizes.get_page_discards().wait_for_copy(inode);
     pending_writer = co_await state_.sizes.wait_for_unprotected_replies(inode);
   }
+  std::shared_ptr<void> handle_registration = state_.raised_sizes.register_handle(inode, flags.is_writable);
   co_await state_.sizes.update(inode);
   const pid_t thread_id = request.get_caller().pid;
   const uint32_t process_id = get_process_id(thread_id);  // The thread can exit after the reply.
@@ -136,6 +137,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].inode = inode;
     open_files_[handle].flags = flags;
+    open_files_[handle].handle_registration = std::move(handle_registration);
     locks_.record_open(inode, handle, process_id);
     if (file_system_.has_lost_lock(inode)) state_.lock_attribution->record_open_after_loss(inode, handle, process_id);
     if (flags.is_writable) {

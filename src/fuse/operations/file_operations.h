@@ -50,6 +50,7 @@ class FileOperations {
     Status last_append_error;
     AsynchronousAppends asynchronous_appends;
     std::shared_ptr<void> writer_registration;
+    std::shared_ptr<void> handle_registration;
     TaskScope flushes;
   };
 

@@ -88,6 +88,15 @@ std::vector<std::string> RequestSlots::list_requests() {
   return requests;
 }
 
+std::set<uint64_t> RequestSlots::list_nodes(std::span<const char> memory) {
+  std::set<uint64_t> nodes;
+  for (const Slot& slot : std::span(reinterpret_cast<const Slot*>(memory.data()), memory.size() / kSlotSize)) {
+    if (slot.header.len == 0) break;
+    if (has_request_id(slot.header)) nodes.insert(slot.header.nodeid);
+  }
+  return nodes;
+}
+
 void RequestSlots::free_slot(Slot& slot) {
   slot.header.unique = 0;
   slot.header.len = sizeof(slot.header);

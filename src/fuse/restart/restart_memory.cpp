@@ -56,6 +56,10 @@ std::shared_ptr<RequestSlots> RestartMemory::open_backing_request_slots(int devi
   return std::make_shared<RequestSlots>(get_region(kBackingSlotsOffset), kSlotsOffset - kBackingSlotsOffset, device);
 }
 
+std::set<uint64_t> RestartMemory::list_requested_nodes() const {
+  return RequestSlots::list_nodes({mapping_.get() + kSlotsOffset, kLogOffset - kSlotsOffset});
+}
+
 void RestartMemory::set_responsible_supervisor(int lifetime_pipe) const {
   get_header().lifetime_pipe_id = get_pipe_id(lifetime_pipe);
 }

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <climits>
 #include <memory>
+#include <set>
 
 #include "common/files.h"
 #include "common/units.h"
@@ -43,6 +44,9 @@ class RestartMemory {
     // Both are empty in a mount of release 0.4.
     SavedText config;
     SavedText credential;
+    // The supervisor that is raising cached sizes, or 0, and how often one has begun to (raised_sizes.h).
+    std::atomic<pid_t> raising_process_id;
+    std::atomic<uint64_t> raise_count;
   };
 
   static Result<RestartMemory> create();
@@ -55,6 +59,8 @@ class RestartMemory {
   // A program calls each at most once: for the mount's connection, and for that of its SyncDevice.
   std::shared_ptr<RequestSlots> open_request_slots(int device) const;
   std::shared_ptr<RequestSlots> open_backing_request_slots(int device) const;
+  // For another process. Returns the nodes of the requests that the mount has read and not answered.
+  std::set<uint64_t> list_requested_nodes() const;
 
   // Both take either end of a supervisor's lifetime pipe.
   void set_responsible_supervisor(int lifetime_pipe) const;

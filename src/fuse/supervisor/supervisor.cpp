@@ -13,6 +13,7 @@
 #include "common/pointer_array.h"
 #include "common/timeouts.h"
 #include "fuse/coherence/parallel_invalidation.h"
+#include "fuse/coherence/raised_sizes.h"
 #include "fuse/procfs/descriptor_table.h"
 #include "fuse/transport/notifications.h"
 #include "fuse/transport/superblock_error.h"
@@ -65,7 +66,8 @@ Status fail_all_syncfs_calls(int device, const RestartMemory::Header& header) {
 
 // Invalidates the recorded pages whenever their deadline has passed, and for a last time when `lifetime` hangs up. The
 // pages of a closed file are accessible only after an OPEN request.
-Status enforce_deadlines(int device, int lifetime, SupervisorMemory& memory, const std::atomic<bool>& is_responsible) {
+Status enforce_deadlines(int device, int lifetime, SupervisorMemory& memory, const std::atomic<bool>& is_responsible,
+                         const std::function<void(const std::function<bool()>& is_cancelled)>& raise_sizes) {
   const auto read_state = [&memory] {
     return std::pair(memory.get_header().invalidation_deadline.load(), memory.get_header().change_count.load());
   };
@@ -75,6 +77,7 @@ Status enforce_deadlines(int device, int lifetime, SupervisorMemory& memory, con
       if (record.kind == SupervisorMemory::RecordKind::kDirectory) invalidate_attributes(device, record.node_id);
     }
     invalidate_in_parallel(device, list_pages_of_open_files(memory), is_cancelled);
+    raise_sizes(is_cancelled);
     return {};
   };
   std::pair<TimePoint, uint64_t> enforced_state;
@@ -164,7 +167,11 @@ Status run_supervisor(const SupervisorDescriptors& descriptors) {
   std::atomic<bool> is_responsible = true;
   std::future<Status> invalidation = std::async(std::launch::async, [&] {
     const UniqueDescriptor writer = std::move(invalidation_writer);
-    return enforce_deadlines(device, end_reader.get(), *memory, is_responsible);
+    return enforce_deadlines(device, end_reader.get(), *memory, is_responsible, [&](const auto& is_cancelled) {
+      raise_sizes_of_read_only_files(device, *memory, restart_memory, [&] {
+        return is_cancelled() || !restart_memory.is_responsible_supervisor(lifetime);
+      });
+    });
   });
   is_responsible = restart_after_each_crash(device, lifetime, memory_file, restart_memory);
   end_writer = UniqueDescriptor();

@@ -27,7 +27,7 @@ class SupervisorMemory {
     std::atomic<uint64_t> change_count;  // Incremented before each change of a record.
   };
 
-  enum class RecordKind : uint8_t { kUnused, kOpenFile, kCleanPages, kWritablePages, kDirectory };
+  enum class RecordKind : uint8_t { kUnused, kOpenFile, kCleanPages, kWritablePages, kDirectory, kReadOnlyFile };
 
   // The other fields change only while `kind` is kUnused.
   struct Record {

@@ -25,6 +25,13 @@ inline void invalidate_attributes(int device, InodeId inode) {
   send_notification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode, .off = -1});
 }
 
+// Only a STORE of at least one byte raises the size, and it does so before it copies. That byte must not replace one in
+// a mapped page, so its source address is null and the copy fails.
+inline void raise_cached_size(int device, InodeId inode, uint64_t size) {
+  send_notification(device, FUSE_NOTIFY_STORE, fuse_notify_store_out{.nodeid = inode, .offset = size - 1, .size = 1},
+                    {nullptr, 1});
+}
+
 // Unmaps the pages that overlap `range`, writes back the dirty ones, and drops them. Waits for each page's lock.
 inline void invalidate_page_range(int device, InodeId inode, Range range) {
   send_notification(

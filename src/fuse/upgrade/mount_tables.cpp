@@ -277,6 +277,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     CachedSizes& sizes = server.state_.value().sizes;
     sizes.page_discards_.recover_calls();
     for (auto& [handle, file] : server.files_.value().open_files_) {
+      file.handle_registration = server.state_.value().raised_sizes.register_handle(file.inode, file.flags.is_writable);
       if (file.flags.is_writable) {
         // The first registration would otherwise assume that no write call is in progress.
         uint32_t& writer_count = ++sizes.files_.at(file.inode)->writer_count;

@@ -60,11 +60,11 @@ def test_a_mapping_on_a_paused_mount_shows_no_old_bytes(cluster, mounts):
 
 
 @requires_x86_64
-@mark_known_issue("an asynchronous read on a paused mount returns a false end of file")
-def test_an_asynchronous_read_on_a_paused_mount_sees_an_extension(cluster, mounts):
+@mark_known_issue("an asynchronous read on a paused mount returns a false end of a file that is open for writing")
+def test_an_asynchronous_read_of_a_writable_file_on_a_paused_mount_sees_an_extension(cluster, mounts):
     first, second = mounts
     (first / "file").write_bytes(b"old")
-    with open_descriptor(second / "file", os.O_RDONLY | os.O_DIRECT) as reader:
+    with open_descriptor(second / "file", os.O_RDWR | os.O_DIRECT) as reader:
 
         def read_extension():
             return transfer_asynchronously(reader, False, bytearray(100), 3)

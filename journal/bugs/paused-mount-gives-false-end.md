@@ -1,0 +1,17 @@
+# A paused mount gave a false end of file (L10, partly open)
+
+- **Found by** a tester (a model).
+- **Symptom.** A mount is stopped, and another appends to a file that it has open. `io_submit`, `sendfile` and `copy_file_range` at the old end returned 0.
+- **Cause.** The kernel compares their offset with its cached size, and sends no request. The supervisor dropped only the pages.
+- **Fix.** The supervisor then raises that size to 2^62, so the calls send requests. A counter in the shared memory makes the mount lower the size before it serves any later request.
+- **Cost.** `FIONREAD` is meaningless during the pause. Afterwards the mount checks the size of each file that is open only for reading. By reading, a thread that gets no processor from the reply to its `SEEK_END` until the supervisor acts, at least 0.2 s later, gets 2^62.
+- **Tests.** `tests/cluster/mount/test_paused_mounts.py`.
+
+## What remains
+
+- **A file that is open for writing.** A tester raised every size. An append then starts at 2^62 and failed with `EFBIG`. The mount could recognize that offset, but the kernel would store it as the file position, and compare it with `RLIMIT_FSIZE`.
+  No smaller size makes every read send a request. `test_an_asynchronous_read_of_a_writable_file_on_a_paused_mount_sees_an_extension` is an expected failure.
+- **A file with a request in progress.** The kernel would discard the reply to a `GETATTR` that precedes the raise, and `SEEK_END` would return 2^62.
+- **A mount that is cut off** runs, and would lower the size again for its own replies. No fix was built.
+- **A mount that is frozen with its supervisor.** A load or such a read runs no code of dcfs. A supervisor outside the mount's cgroup would cover a frozen container, but not a frozen machine or two `SIGSTOP`s.
+  It was rejected: the supervisor and its successors would escape the limits and the `stop` of that cgroup, and a container cannot write outside its own.
