@@ -27,6 +27,9 @@ enum class RestartRecord : uint8_t {
   kLookupSequence,     // The thread.
   kLaterOpener,        // The inode and the handle.
   kPageDiscard,        // The inode.
+  kRepliedThread,      // The thread.
+  kResizingThread,     // The inode.
+  kProtectedEntries,   // None.
 };
 
 struct RestartKey {

@@ -126,6 +126,10 @@ class CachedSizes {
   const AppendOffsets& get_append_offsets(InodeId inode) const { return files_.at(inode)->append_offsets; }
   // Returns FileWriteOptions::offset_epoch for a request at `offset` that arrives now.
   std::optional<SizeEpoch> get_offset_epoch(InodeId inode, uint64_t offset) const;
+  // Outdated append offsets only make more writes ambiguous, and removing them needs the inode's lock.
+  void set_pruning_suspended(bool is_suspended);
+  // Loads the threads that may not have applied the replies of an earlier program.
+  void recover_threads();
   // Count the kernel's references: one for each reply with an entry, after prepare_reply(). The second returns true if
   // none is left, so that the kernel has evicted the inode.
   void add_reference(InodeId inode);
@@ -232,6 +236,7 @@ class CachedSizes {
   std::unordered_map<pid_t, std::weak_ptr<ReadCalls>> reading_threads_;
   PageTruncations page_truncations_;
   PageDiscards page_discards_;
+  bool is_pruning_suspended_ = false;
   TaskScope size_tasks_;
   TaskScope pruning_tasks_;
 };

@@ -8,6 +8,7 @@
 #include <atomic>
 
 #include "client/types/posix_types.h"
+#include "common/scope_exit.h"
 #include "fuse/procfs/thread_inspection.h"
 #include "fuse/transport/notifications.h"
 
@@ -110,6 +111,8 @@ void KernelNotifier::probe_write_backs(InodeId inode, std::vector<Range> ranges,
 
 // The call needs no open file and no permission, and has no effect: the mount supports no name in this namespace.
 Task<bool> KernelNotifier::try_wait_for_write_calls(InodeId inode) {
+  const client::ScopeExit end_wait(
+      [inodes = awaited_inodes_, entry = awaited_inodes_->insert(inode)] { inodes->erase(entry); });
   const auto has_reply = std::make_shared<bool>(false);
   co_await threads_->run([opener = make_opener(inode), has_reply](int) {
     const UniqueDescriptor file = opener.open(O_PATH);

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <set>
+
 #include "cluster/file_range.h"
 #include "common/ids.h"
 #include "fuse/coherence/caller.h"
@@ -43,6 +45,7 @@ class KernelNotifier {
   // Sends a REMOVEXATTR request under the inode's lock. When it returns true, the mount has received all requests of
   // the write calls that were in progress. Returns false if InodeOpener fails.
   Task<bool> try_wait_for_write_calls(InodeId inode);
+  bool is_waiting_for_write_calls(InodeId inode) const { return awaited_inodes_->contains(inode); }
 
   // Makes the kernel discard the replies to the LOOKUP and GETATTR requests in progress.
   Task<> discard_attribute_replies(InodeId inode);
@@ -72,6 +75,7 @@ class KernelNotifier {
   const std::shared_ptr<const OpenerProcessIds> openers_;
   const std::shared_ptr<DescriptorIndex> descriptors_ = std::make_shared<DescriptorIndex>();
   ReadReplyDelays read_reply_delays_;
+  const std::shared_ptr<std::multiset<InodeId>> awaited_inodes_ = std::make_shared<std::multiset<InodeId>>();
 };
 
 }  // namespace dcfs::fuse

@@ -1,5 +1,6 @@
 #include "fuse/coherence/nested_mounts.h"
 
+#include "client/upgrade/restart_log.h"
 #include "common/inode_number.h"
 #include "common/log.h"
 #include "fuse/procfs/thread_inspection.h"
@@ -11,6 +12,9 @@ namespace {
 constexpr size_t kMaxThreadCount = 65536;
 // Concurrent renames can make the parents appear to form a cycle.
 constexpr size_t kMaxPathLength = 4096;
+
+// Maps the parent and the name of each entry to its node.
+using LoggedEntries = std::map<std::pair<NodeId, std::string>, NodeId>;
 
 Task<Result<std::string>> find_name(FileSystem& file_system, InodeId parent, InodeId inode) {
   for (std::string after_name;;) {
@@ -92,7 +96,8 @@ Task<int> NestedMounts::check_lookup(Location location, Result<InodeId> found, p
   }
   if (is_other_inode(vacated_entries_) && current_threads_.insert(thread).second) co_return EINTR;
   if (const NodeId node = find_protected_node(inode)) {
-    entries_[location] = unconfirmed_entries_[location] = node;
+    unconfirmed_entries_[location] = node;
+    if (std::exchange(entries_[location], node) != node) update_restart_record();
     pending_moves_[thread] = {location, node};
   }
   co_return 0;
@@ -132,7 +137,24 @@ InodeId NestedMounts::resolve_temporary_name(const Location& location, pid_t thr
 Task<> NestedMounts::recover_entries() {
   const MountPointPaths paths = co_await list_on_thread(notifier_, list_all_mount_points, mount_point_.get_device());
   for (const std::filesystem::path& path : paths) co_await look_up_path(path);
-  if (!paths.empty()) co_await refresh_entries();
+  if (!paths.empty() || !entries_.empty()) co_await refresh_entries();
+}
+
+void NestedMounts::load_logged_entries() {
+  for (const auto& record : file_system_.get_restart_log().list_entries(client::RestartRecord::kProtectedEntries)) {
+    LoggedEntries entries;
+    record.decode(entries);
+    for (const auto& [location, node] : entries) entries_[{location.first, location.second}] = node;
+  }
+}
+
+// A successor finds the other entries in the mount tables, but not those that a thread has taken before their move.
+void NestedMounts::update_restart_record() {
+  LoggedEntries logged_entries;
+  for (const Entries* entries : {&entries_, &vacated_entries_}) {
+    for (const auto& [location, node] : *entries) logged_entries.try_emplace({location.parent, location.name}, node);
+  }
+  file_system_.get_restart_log().put({client::RestartRecord::kProtectedEntries, {}}, logged_entries);
 }
 
 Task<> NestedMounts::refresh_entries() {
@@ -182,6 +204,7 @@ Task<> NestedMounts::refresh_entries() {
     current_threads_.clear();
   }
   std::erase_if(vacated_entries_, [this](const auto& entry) { return !paths_.contains(entry.second); });
+  update_restart_record();
 }
 
 Task<NestedMounts::Entries> NestedMounts::list_moved_entries(std::optional<NodeId> parent) {

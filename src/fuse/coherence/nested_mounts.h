@@ -36,6 +36,8 @@ class NestedMounts {
         mount_point_(std::move(mount_point)),
         options_(options) {}
 
+  // After a crash: protects the entries of the previous process, also the vacated ones, until the next refresh.
+  void load_logged_entries();
   // After an upgrade or a restart: starts to look up the path of each mount point.
   void start_recovery() { tasks_.spawn(recover_entries()); }
   // For each GETATTR of a directory, which a path walk sends before it takes the next entry from the kernel's cache.
@@ -71,6 +73,7 @@ class NestedMounts {
   // Reads the protected entries from the mount tables of all namespaces.
   Task<> refresh_entries();
   Task<> recover_entries();
+  void update_restart_record();
   // True if the reply `found` would unmount a file system from a file that may still exist.
   Task<bool> would_uncover_file(const Location& location, const Result<InodeId>& found);
   // Returns the protected entries that are known not to match their names: all, or those in `parent`.

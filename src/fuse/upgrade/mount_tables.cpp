@@ -33,7 +33,14 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     const auto& split_calls = state.split_io_tracker.splits_;
     const auto call = split_calls.lower_bound({.inode = inode, .thread_id = thread_id});
     return (call != split_calls.end() && call->first.inode == inode && call->first.thread_id == thread_id) ||
-           state.truncations.preparations_.contains({inode, thread_id}) || has_partial_block(state, inode, thread_id);
+           state.truncations.preparations_.contains({inode, thread_id}) || has_partial_block(state, inode, thread_id) ||
+           state.notifier.is_waiting_for_write_calls(inode);
+  }
+
+  static std::shared_ptr<void> suspend_optional_notifications(RequestServer& server) {
+    CachedSizes& sizes = server.state_.value().sizes;
+    sizes.set_pruning_suspended(true);
+    return {nullptr, [&sizes](void*) { sizes.set_pruning_suspended(false); }};
   }
 
   static void recover_from_crash(RequestServer& server, const SupervisorMemory& page_records) {
@@ -48,6 +55,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
       server.locks_.record_lock_owners_[{inode, handle}].insert(owner);
     }
     state.renames.recover_sequences();
+    state.nested_mounts.load_logged_entries();
     state.lock_attribution->recover_later_openers();
     KernelState kernel{.handles = {}, .pages = list_cached_pages(page_records)};
     for (const auto& record : log.list_entries(kFileHandle)) {
@@ -276,6 +284,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     recover_nested_mounts(server.state_.value(), server.file_system_.get_restart_log());
     CachedSizes& sizes = server.state_.value().sizes;
     sizes.page_discards_.recover_calls();
+    sizes.recover_threads();
     for (auto& [handle, file] : server.files_.value().open_files_) {
       file.handle_registration = server.state_.value().raised_sizes.register_handle(file.inode, file.flags.is_writable);
       if (file.flags.is_writable) {
@@ -329,6 +338,10 @@ Status check_tables_quiescent(RequestServer& server) { return StateSerializer::c
 
 bool is_call_in_progress(const RequestServer& server, const fuse_in_header& request) {
   return StateSerializer::is_call_in_progress(server, request.nodeid, request.pid);
+}
+
+std::shared_ptr<void> suspend_optional_notifications(RequestServer& server) {
+  return StateSerializer::suspend_optional_notifications(server);
 }
 
 std::string save_tables(RequestServer& server) { return StateSerializer().save(server); }

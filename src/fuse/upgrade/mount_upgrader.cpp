@@ -87,6 +87,7 @@ Task<Status> MountUpgrader::run_upgrade(UniqueDescriptor executable) {
   }
 
   gate_.close();
+  const std::shared_ptr<void> suspension = suspend_optional_notifications(server_);
   TaskScope commits;
   Duration batch_interval = options_.min_batch_interval;
   TimePoint batch_time = get_time() + batch_interval;

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import fcntl
 import functools
+import itertools
 import mmap
 import os
 import re
@@ -152,6 +153,26 @@ def test_locks_and_their_waiters_continue(mounts, lock_function):
         assert is_locked(first / "lock", lock_function)
         upgrade_mount(second)
     wait_until(lambda: not is_locked(first / "lock", lock_function))
+
+
+def test_a_log_that_two_mounts_append_to_blocks_no_upgrade(mounts):
+    def append_records(mount, is_stopped):
+        with open_descriptor(mount / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND) as descriptor:
+            for count in itertools.count():
+                if is_stopped.wait(0.02):
+                    return count
+                assert os.write(descriptor, bytes(100)) == 100
+
+    is_stopped = threading.Event()
+    with ThreadPoolExecutor(8) as pool:
+        counts = [pool.submit(append_records, mount, is_stopped) for mount in 4 * mounts]
+        try:
+            for _ in range(3):
+                time.sleep(0.5)
+                upgrade_mount(mounts[0])
+        finally:
+            is_stopped.set()
+    assert (mounts[0] / "log").stat().st_size == 100 * sum(count.result() for count in counts)
 
 
 def test_a_signal_interrupts_a_lock_wait_that_an_upgrade_has_passed_on(mounts):
