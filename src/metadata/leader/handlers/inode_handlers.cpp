@@ -84,13 +84,7 @@ void record_commit_progress(Leadership& leadership, const proto::Commit::Request
   if (!session) return;
   session->last_write_progress_time = get_time();
   session->inherited_recall_stall = 0s;
-  // Skipping the recent recalls keeps the commits that answer a burst of them from each visiting all.
-  for (auto& [sequence, pending] : session->recalls) {
-    if (pending.time > get_time() - timeouts::kProgressCheckInterval) break;
-    if (pending.recall.has_write_range() && pending.recall.inode_id() == request.inode_id()) {
-      pending.last_progress_time = get_time();
-    }
-  }
+  leadership.write_leases.record_commit(session->id, request.inode_id());
 }
 
 // A commit is repeated for any time, and waits neither for a claim nor for a confirmation that the call still waits.

@@ -157,6 +157,14 @@ void WriteLeaseTable::record_answer(SessionId session_id, const proto::Recall& r
   signals_.notify(release.inode_id());
 }
 
+void WriteLeaseTable::record_commit(SessionId session_id, InodeId inode_id) {
+  const Holding* holding = find_holding(session_id, inode_id);
+  if (holding == nullptr) return;
+  std::map<uint64_t, PendingRecall>& recalls = sessions_.get(session_id).recalls;
+  for (const uint64_t sequence : holding->recall_sequences) recalls.at(sequence).last_progress_time = get_time();
+  if (holding->commit_request) recalls.at(holding->commit_request->second).last_progress_time = get_time();
+}
+
 const WriteLeaseTable::Holding* WriteLeaseTable::find_holding(SessionId session_id, InodeId inode_id) const {
   const auto file = files_.find(inode_id);
   if (file == files_.end()) return nullptr;

@@ -43,6 +43,8 @@ class WriteLeaseTable {
   std::set<SessionId> request_commits(InodeId inode_id, uint64_t sequence);
   // Notes the answer to such a request, if `release` is one.
   void record_answer(SessionId session_id, const proto::Recall& release);
+  // Counts a commit as progress of the session's recalls and its request for commits on the inode.
+  void record_commit(SessionId session_id, InodeId inode_id);
 
  private:
   struct Lease {

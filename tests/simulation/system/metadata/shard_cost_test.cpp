@@ -1,4 +1,6 @@
 // The processor time of a shard's leader.
+#include <ctime>
+
 #include "codec/stripe_layout.h"
 #include "metadata/limits.h"
 #include "simulation/system/support/metadata_fixture.h"
@@ -116,6 +118,52 @@ TEST_F(ShardCostTest, ASweepAfterAFailoverIsNotLimitedByLookups) {
   ASSERT_TRUE(first.call<proto::Remove>(kRootInode, make_remove(kRootInode, "file", false)).is_ok());
   get_simulator().run_for(20s);
   EXPECT_EQ(count_referenced_stripes(), 0);
+}
+
+// The simulator does not charge the leader for this work, so the test compares real processor times.
+TEST_F(ShardCostTest, ACommitDoesNotVisitTheRecallsOfOtherFiles) {
+  constexpr size_t kFileCount = 20'000;
+  constexpr uint32_t kCommitCount = 2000;
+  std::vector<PendingResponse<proto::CreateInode>> creations;
+  for (size_t index = 0; index < kFileCount; ++index) {
+    proto::CreateInode::Request creation = make_create(kRootInode, std::to_string(index), S_IFREG);
+    creation.set_acquire_write_lease(true);
+    creations.push_back(first.start<proto::CreateInode>(kRootInode, creation));
+    if (index % 500 == 0) ASSERT_TRUE(first.wait(creations.back()).is_ok());
+  }
+  std::vector<InodeId> inode_ids;
+  inode_ids.reserve(kFileCount);
+  for (const auto& creation : creations) inode_ids.push_back(first.wait(creation)->inode().attributes().inode_id());
+  const InodeId inode_id = inode_ids.front();
+  const auto measure_commits = [&] {
+    proto::AllocateStripeIds::Request allocation;
+    allocation.set_count(kCommitCount);
+    const StripeId first_id = first.call<proto::AllocateStripeIds>(inode_id, allocation)->first_id();
+    proto::Commit::Request commit;
+    commit.set_inode_id(inode_id);
+    proto::Extent& extent = *commit.add_extents();
+    extent.set_length(1);
+    extent.mutable_stripe()->set_group_id(1);
+    *extent.mutable_stripe()->mutable_layout() = serialize_layout({CodecId::kReedSolomon, 1, 2, 3, kMiB, kMiB});
+    const std::clock_t start_time = std::clock();
+    std::vector<PendingResponse<proto::Commit>> commits;
+    for (StripeId id = first_id; id < first_id + kCommitCount; ++id) {
+      extent.set_file_offset(id % kMiB);
+      extent.mutable_stripe()->set_id(id);
+      commits.push_back(first.start<proto::Commit>(inode_id, commit));
+    }
+    for (const auto& response : commits) EXPECT_TRUE(first.wait(response).is_ok());
+    return std::clock() - start_time;
+  };
+  const std::clock_t initial_time = measure_commits();
+  first.answers_recalls = false;
+  for (const InodeId recalled_id : inode_ids) {
+    proto::GetAttributes::Request request;
+    request.set_inode_id(recalled_id);
+    second.start<proto::GetAttributes>(recalled_id, request);
+  }
+  get_simulator().run_for(2s);
+  EXPECT_LT(measure_commits(), 3 * initial_time);
 }
 
 }  // namespace
