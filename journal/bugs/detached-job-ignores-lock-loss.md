@@ -14,7 +14,6 @@ closed the lock's descriptor and kept an inherited one. Asking through a `pidfd_
 The device comes from `statx` of `/proc/TID/fd/N`, so mount namespaces do not matter. One exception is exact: a handle that the process opened after the loss, and of which it has
 closed no descriptor, accounts for one of its descriptors. So a process recovers by reopening the file, even while the lock's owner has not closed it.
 
-**Cost.** Processes that only had the file open, such as the other users of an SQLite database on that mount, get `EIO` too. A process that duplicates or inherits a new descriptor
-still fails until the lost lock's descriptor is closed.
+**Cost.** Processes that only had the file open got `EIO` too. That rule is now only the [fallback](lost-lock-fails-other-descriptors.md).
 
 **Tests.** `test_lock_loss.py`, in particular `test_a_detached_job_with_a_lost_lock_changes_nothing_although_the_opener_keeps_another_descriptor`, and `LockAttributionTest`.

@@ -16,6 +16,7 @@ Lineage read_lineage(ClientRuntime& client) {
 Status serve_mount(ClientRuntime& client, MountOptions options) {
   client.get_loop().run_function([&] { client.open_mount_connections(); });
   options.lineage_id = read_lineage(client).id;
+  options.fuse_options.memory_limit = client.get_config().file_system.memory_limit;
   options.client_id = client.get_client_id();
   options.config_text = client.get_config().text;
   options.credential_pem = client.get_credential().get_pem();

@@ -77,8 +77,10 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
   const SupervisorProcess& supervisor = threads->get_supervisor();
   MountState& state = server->state_.emplace(file_system, *server->channel_, std::move(threads), std::move(memory),
                                              server->locks_.get_openers());
+  state.pruner.set_memory_limit(fuse_options.memory_limit);
   server->names_.emplace(file_system, state);
   server->directories_.emplace(file_system, state);
+  state.lock_attribution->enable_probes(state.notifier, server->locks_.get_record_lock_owners());
   server->files_.emplace(file_system, *server->channel_, server->locks_, state);
   server->upgrader_ =
       std::make_unique<MountUpgrader>(*server, file_system, *server->channel_, supervisor, upgrade_options);

@@ -193,18 +193,19 @@ Status LockTable::check_not_lost(const OwnerKey& key) const {
 
 Result<TimePoint> LockTable::get_expiry_time(const Caller& caller, TimePoint start_time, TimePoint horizon) const {
   bool is_undecided = false;
-  const auto may_be_callers = [&](const LockHolder& holder) {
+  const auto may_be_callers = [&](const OwnerKey& key, LockHolder holder) {
+    std::tie(std::ignore, holder.owner, holder.is_flock) = key;
     const std::optional<bool> holds_lock = caller.holds_lock ? caller.holds_lock(holder) : true;
     is_undecided = !holds_lock.has_value();
     return holds_lock.value_or(true);
   };
   for (const auto& [key, holder] : lost_locks_) {
-    if (!may_be_callers(holder)) continue;
+    if (!may_be_callers(key, holder)) continue;
     if (is_undecided) return kUndecidedExpiryTime;
     return make_lock_loss_error(holder.inode);
   }
   const auto has_callers_lock = [&](const auto& entry) {
-    return !entry.second.ranges.is_empty() && may_be_callers(entry.second.holder);
+    return !entry.second.ranges.is_empty() && may_be_callers(entry.first, entry.second.holder);
   };
   TimePoint expiry_time = TimePoint::max();
   for (auto entry = owners_.begin(); entry != owners_.end();) {

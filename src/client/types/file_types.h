@@ -22,6 +22,8 @@ struct LockHolder {
   InodeId inode = 0;
   uint32_t process_id = 0;
   bool is_lost = false;
+  uint64_t owner = 0;  // These two are those of proto::FileLock. LockTable sets them only for Caller::holds_lock.
+  bool is_flock = false;
 
   auto operator<=>(const LockHolder&) const = default;
 };

@@ -1,14 +1,23 @@
 #include "fuse/coherence/caller.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "client/upgrade/restart_log.h"
+#include "common/timeouts.h"
 #include "fuse/coherence/mount_state.h"
+#include "fuse/procfs/foreign_descriptors.h"
 #include "fuse/procfs/thread_inspection.h"
 
 namespace dcfs::fuse {
 
 using client::RestartRecord::kLaterOpener;
+
+void LockAttribution::enable_probes(KernelNotifier& notifier, std::shared_ptr<const RecordLockOwners> owners) {
+  notifier_ = &notifier;
+  record_lock_owners_ = std::move(owners);
+}
 
 void LockAttribution::recover_later_openers() {
   for (const client::RestartLog::Entry& entry : restart_log_.list_entries(kLaterOpener)) {
@@ -43,7 +52,46 @@ std::optional<bool> LockAttribution::is_holder(const std::shared_ptr<CallerDescr
   const auto later_open_count = std::count_if(caller->later_opens.lower_bound({lock.inode, 0}),
                                               caller->later_opens.lower_bound({lock.inode + 1, 0}),
                                               [&](const auto& open) { return is_handle_usable_(open.first.second); });
-  return std::cmp_greater(count->second, lock.is_lost ? later_open_count : 0);
+  if (std::cmp_less_equal(count->second, lock.is_lost ? later_open_count : 0)) return false;
+  return has_handle_of_lock(*caller, lock, count->second);
+}
+
+std::optional<bool> LockAttribution::has_handle_of_lock(CallerDescriptors& caller, const LockHolder& lock,
+                                                        size_t descriptor_count) {
+  if (notifier_ == nullptr) return true;
+  std::shared_ptr<HandleProbe>& probe = caller.probes[lock.inode];
+  if (!probe) {
+    // In some kernels a close takes the inode's lock, which the caller may hold.
+    probe = std::make_shared<HandleProbe>(lock.inode, get_time() + timeouts::kSessionTerm);
+    listings_.spawn(run_probe(probe, caller.thread_id, caller.process_id.value_or(0)));
+  }
+  if (!probe->is_complete.has_value()) return get_time() < probe->deadline ? std::nullopt : std::optional(true);
+  if (probe->is_complete == false || probe->handles.size() < descriptor_count) return true;
+  return std::ranges::any_of(probe->handles, [&](FileHandle handle) {
+    if (lock.is_flock) return handle == lock.owner;
+    const auto owners = record_lock_owners_->find({lock.inode, handle});
+    return owners != record_lock_owners_->end() && owners->second.contains(lock.owner);
+  });
+}
+
+Task<> LockAttribution::run_probe(std::shared_ptr<HandleProbe> probe, uint64_t thread_id, uint32_t process_id) {
+  const Semaphore::Permit permit = co_await probe_workers_.acquire();
+  if (probe.use_count() == 1 || get_time() >= probe->deadline) co_return;
+  const auto position = running_probes_.insert(running_probes_.end(), probe);
+  const auto closed_count = std::make_shared<std::optional<size_t>>();
+  co_await notifier_->run_function([probe, closed_count, thread_id, process_id, device = device_] {
+    probe->closing_thread_id = ::gettid();
+    *closed_count = close_descriptor_copies(process_id, thread_id, device, probe->inode);
+    probe->closing_thread_id = 0;
+  });
+  running_probes_.erase(position);
+  probe->is_complete = *closed_count == probe->handles.size();
+}
+
+void LockAttribution::record_own_close(InodeId inode, FileHandle handle, uint64_t thread_id) {
+  for (const std::shared_ptr<HandleProbe>& probe : running_probes_) {
+    if (probe->closing_thread_id == thread_id && probe->inode == inode) probe->handles.push_back(handle);
+  }
 }
 
 OpenerProcessIds LockAttribution::list_later_opens(uint32_t process_id) const {

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <atomic>
+#include <list>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "client/types/file_types.h"
 #include "fuse/transport/request.h"
@@ -13,10 +16,23 @@ class RestartLog;
 
 namespace dcfs::fuse {
 
+class KernelNotifier;
 struct MountState;
 
 // By inode and file handle, the process that has opened it. Its thread may have exited since.
 using OpenerProcessIds = std::map<std::pair<InodeId, FileHandle>, uint32_t>;
+
+// By inode and file handle, the owners that have set record locks through it and have not closed it.
+using RecordLockOwners = std::map<std::pair<InodeId, FileHandle>, std::set<uint64_t>>;
+
+// Finds the handles of a thread's descriptors of one file. The mount closes a copy of each, which sends a FLUSH.
+struct HandleProbe {
+  InodeId inode = 0;
+  TimePoint deadline;
+  std::atomic<uint64_t> closing_thread_id = 0;
+  std::vector<FileHandle> handles;
+  std::optional<bool> is_complete;  // Unset while it runs.
+};
 
 // What LockAttribution has found out about the thread of one request.
 struct CallerDescriptors {
@@ -26,19 +42,22 @@ struct CallerDescriptors {
   bool is_listed = false;
   std::optional<std::map<InodeId, size_t>> counts;  // Unset if the table is unreadable.
   OpenerProcessIds later_opens;                     // Those of the process that lasted throughout the listing.
+  std::map<InodeId, std::shared_ptr<HandleProbe>> probes;
 };
 
 // Decides which processes a lock belongs to, and so whose changes fail after its loss.
 //
-// Any descriptor of the locked file may be a copy of the one through which the lock was set, as with flock(1). So a
-// lock belongs to the process that has set it, and to each process that has the file open on this mount. The only
-// exception is a process that has itself opened all its descriptors of the file after the loss.
+// A lock belongs to the process that has set it, and to each process with a descriptor of the handle through which it
+// was set, as with flock(1). If a HandleProbe cannot tell, any descriptor of the file counts, unless the process has
+// itself opened all of them after the loss.
 class LockAttribution {
  public:
   // `is_handle_usable` must return false for a handle that was open when a lock on its file was lost.
   LockAttribution(dev_t device, std::function<bool(FileHandle)> is_handle_usable, client::RestartLog& restart_log)
       : device_(device), is_handle_usable_(std::move(is_handle_usable)), restart_log_(restart_log) {}
 
+  // `notifier` must outlive the requests. Without this call, every probe fails.
+  void enable_probes(KernelNotifier& notifier, std::shared_ptr<const RecordLockOwners> owners);
   // Loads the opens of a crashed process.
   void recover_later_openers();
 
@@ -47,6 +66,8 @@ class LockAttribution {
   // For each close of a descriptor.
   void record_close(InodeId inode, FileHandle handle, uint64_t thread_id);
   void record_release(InodeId inode, FileHandle handle);
+  // For each close by a thread of the mount.
+  void record_own_close(InodeId inode, FileHandle handle, uint64_t thread_id);
 
   // Also true if the mount cannot read the descriptor table of the thread. The first call that needs that table has a
   // worker thread list it, and calls return nothing until then. So no renewal waits for a large table.
@@ -57,12 +78,19 @@ class LockAttribution {
 
   OpenerProcessIds list_later_opens(uint32_t process_id) const;
   Task<> list_caller_descriptors(std::weak_ptr<CallerDescriptors> weak_caller);
+  // True also if the probe fails.
+  std::optional<bool> has_handle_of_lock(CallerDescriptors& caller, const LockHolder& lock, size_t descriptor_count);
+  Task<> run_probe(std::shared_ptr<HandleProbe> probe, uint64_t thread_id, uint32_t process_id);
 
   const dev_t device_;
   const std::function<bool(FileHandle)> is_handle_usable_;
   client::RestartLog& restart_log_;
   OpenerProcessIds later_openers_;  // Of the handles that were opened after a loss, until their opener closes one.
+  KernelNotifier* notifier_ = nullptr;
+  std::shared_ptr<const RecordLockOwners> record_lock_owners_;
+  std::list<std::shared_ptr<HandleProbe>> running_probes_;
   Semaphore workers_{2};
+  Semaphore probe_workers_{8};
   TaskScope listings_;
 };
 

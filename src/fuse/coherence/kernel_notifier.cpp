@@ -88,6 +88,10 @@ Task<bool> KernelNotifier::try_write_back_pages(InodeId inode, DescriptorIndex::
   co_return is_written->load();
 }
 
+Task<> KernelNotifier::evict_unused_nodes(std::vector<uint64_t> nodes) {
+  return threads_->run([nodes = std::move(nodes)](int device) mutable { prune_nodes(device, nodes); });
+}
+
 // The kernel locks the parent of an entry before it finds that it is no directory.
 void KernelNotifier::probe_inode_lock(InodeId inode, std::function<void()> on_completion) {
   const auto probe = [inode](int device) {

@@ -31,6 +31,9 @@ class KernelNotifier {
   Task<bool> try_write_back_pages(InodeId inode, DescriptorIndex::Clock::time_point start_time,
                                   std::function<bool()> is_blocked = {});
 
+  // From Linux 6.18, it evicts those of `nodes` that nothing uses, as memory pressure would.
+  Task<> evict_unused_nodes(std::vector<uint64_t> nodes);
+
   // Takes and releases the inode's lock, and then calls `on_completion`. Recent kernels skip the lock.
   void probe_inode_lock(InodeId inode, std::function<void()> on_completion);
 

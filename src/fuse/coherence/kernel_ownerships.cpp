@@ -39,6 +39,15 @@ std::optional<proto::Attributes> KernelOwnerships::find_as_removed(NodeId node) 
   return entry == nodes_.end() ? std::nullopt : std::optional(entry->second.make_attributes());
 }
 
+std::vector<NodeId> KernelOwnerships::list_next_nodes(size_t& cursor, size_t count) const {
+  std::vector<NodeId> ids;
+  while (ids.size() < std::min(count, nodes_.size())) {
+    const size_t bucket = cursor++ % nodes_.bucket_count();
+    for (auto entry = nodes_.begin(bucket); entry != nodes_.end(bucket); ++entry) ids.push_back(entry->first);
+  }
+  return ids;
+}
+
 Task<> KernelOwnerships::update(NodeId node, const proto::Attributes& attributes) {
   if (!S_ISREG(attributes.mode())) co_return;
   co_await wait_for_update(node);

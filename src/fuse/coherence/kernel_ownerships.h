@@ -25,6 +25,9 @@ class KernelOwnerships {
   std::optional<proto::Attributes> find_unambiguous_attributes(NodeId node, bool may_overlap_update) const;
 
   bool contains(NodeId node) const { return nodes_.contains(node); }
+  size_t get_node_count() const { return nodes_.size(); }
+  // Returns about `count` nodes, and advances `cursor`, so that repeated calls cycle through all nodes.
+  std::vector<NodeId> list_next_nodes(size_t& cursor, size_t count) const;
   // Returns the attributes of the latest reply, with no link and no block.
   std::optional<proto::Attributes> find_as_removed(NodeId node) const;
 

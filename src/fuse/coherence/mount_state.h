@@ -4,6 +4,7 @@
 #include "fuse/coherence/directory_timeouts.h"
 #include "fuse/coherence/kernel_ownerships.h"
 #include "fuse/coherence/nested_mounts.h"
+#include "fuse/coherence/node_pruner.h"
 #include "fuse/coherence/page_cache.h"
 #include "fuse/coherence/raised_sizes.h"
 #include "fuse/coherence/rename_detector.h"
@@ -42,6 +43,7 @@ struct MountState {
   void add_reference(NodeId node, proto::Attributes& attributes, pid_t thread,
                      std::optional<uint64_t> raised_size = std::nullopt) {
     ownerships.add_reference(node, attributes);
+    pruner.record_reference();
     if (node != attributes.inode_id()) return;
     sizes.prepare_reply(attributes, thread, raised_size);
     sizes.add_reference(node);
@@ -62,6 +64,7 @@ struct MountState {
   KernelNotifier notifier;
   CachedSizes sizes;
   KernelOwnerships ownerships;
+  NodePruner pruner{notifier, ownerships};
   NestedMounts nested_mounts;
   Truncations truncations;
   TruncationGuard truncation_guard;

@@ -482,7 +482,10 @@ Task<Status> FileOperations::commit_all(pid_t thread, bool is_result_seen) {
 
 Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_info file) {
   // KernelNotifier can also have duplicated a descriptor.
-  if (file.fh == kNotifierHandle || is_own_thread(request.get_caller().pid)) co_return {};
+  if (file.fh == kNotifierHandle || is_own_thread(request.get_caller().pid)) {
+    state_.lock_attribution->record_own_close(inode, file.fh, request.get_caller().pid);
+    co_return {};
+  }
   state_.split_io_tracker.end_call(inode, request.get_caller().pid);
   state_.lock_attribution->record_close(inode, file.fh, request.get_caller().pid);
   // The locks must be released even if the request is cancelled.

@@ -54,7 +54,7 @@ Task<Status> LockOperations::test_record_lock(Request& request, InodeId inode, f
 Task<Status> LockOperations::set_record_lock(Request& request, InodeId inode, fuse_file_info file, struct flock lock,
                                              int should_wait) {
   while (releasing_owners_.contains({inode, file.lock_owner})) co_await owner_released_.wait();
-  record_lock_owners_[{inode, file.fh}].insert(file.lock_owner);
+  (*record_lock_owners_)[{inode, file.fh}].insert(file.lock_owner);
   file_system_.get_restart_log().put(make_owner_key(inode, file.fh, file.lock_owner));
   co_return co_await acquire_lock(request, make_lock_request(inode, file.lock_owner, lock), should_wait != 0);
 }
@@ -87,7 +87,7 @@ Task<Status> LockOperations::acquire_lock(Request& request, proto::SetLock::Requ
 }
 
 Task<Status> LockOperations::release_process_locks(InodeId inode, const fuse_file_info& file) {
-  if (const auto owners = record_lock_owners_.find({inode, file.fh}); owners != record_lock_owners_.end()) {
+  if (const auto owners = record_lock_owners_->find({inode, file.fh}); owners != record_lock_owners_->end()) {
     owners->second.erase(file.lock_owner);
     file_system_.get_restart_log().erase(make_owner_key(inode, file.fh, file.lock_owner));
   }
@@ -98,7 +98,7 @@ Task<Status> LockOperations::release_open_file_locks(InodeId inode, const fuse_f
   opener_process_ids_->erase({inode, file.fh});
   std::vector<Task<Status>> releases;
   releases.push_back(file_system_.release_locks(inode, /*owner=*/file.fh, /*is_flock=*/true));
-  if (const auto owners = record_lock_owners_.extract({inode, file.fh})) {
+  if (const auto owners = record_lock_owners_->extract({inode, file.fh})) {
     for (const uint64_t owner : owners.mapped()) {
       // The later open file has taken these locks over, and its own release ends them.
       if (!is_owner_in_use(inode, owner))
@@ -111,7 +111,7 @@ Task<Status> LockOperations::release_open_file_locks(InodeId inode, const fuse_f
 }
 
 bool LockOperations::is_owner_in_use(InodeId inode, uint64_t owner) const {
-  return std::any_of(record_lock_owners_.lower_bound({inode, 0}), record_lock_owners_.lower_bound({inode + 1, 0}),
+  return std::any_of(record_lock_owners_->lower_bound({inode, 0}), record_lock_owners_->lower_bound({inode + 1, 0}),
                      [owner](const auto& handle) { return handle.second.contains(owner); });
 }
 

@@ -28,6 +28,7 @@ class LockOperations {
     (*opener_process_ids_)[{inode, handle}] = process_id;
   }
   std::shared_ptr<const OpenerProcessIds> get_openers() const { return opener_process_ids_; }
+  std::shared_ptr<const RecordLockOwners> get_record_lock_owners() const { return record_lock_owners_; }
   // Delays the record locks of `owner` until the result is destroyed.
   auto begin_release(InodeId inode, uint64_t owner) {
     return client::ScopeExit([this, entry = releasing_owners_.emplace(inode, owner)] {
@@ -47,9 +48,9 @@ class LockOperations {
   bool is_owner_in_use(InodeId inode, uint64_t owner) const;
 
   FileSystem& file_system_;
-  // By inode and file handle, the owners that have set record locks through it and have not closed it. The kernel does
-  // not say which locks are open file description locks: their owner is the one that is left at the last close.
-  std::map<std::pair<InodeId, FileHandle>, std::set<uint64_t>> record_lock_owners_;
+  // The kernel does not say which locks are open file description locks: their owner is the one that is left at the
+  // last close.
+  std::shared_ptr<RecordLockOwners> record_lock_owners_ = std::make_shared<RecordLockOwners>();
   std::multiset<std::pair<InodeId, uint64_t>> releasing_owners_;
   std::shared_ptr<OpenerProcessIds> opener_process_ids_ = std::make_shared<OpenerProcessIds>();
   Condition owner_released_;

@@ -1,6 +1,7 @@
 #include "fuse/procfs/foreign_descriptors.h"
 
 #include <fcntl.h>
+#include <linux/kcmp.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -33,6 +34,18 @@ std::vector<ProcessDescriptor> list_descriptors_on_device(uint32_t process_id, d
 UniqueDescriptor duplicate_descriptor(ProcessDescriptor descriptor) {
   const UniqueDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, descriptor.process_id, 0)));
   return UniqueDescriptor(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor.number, 0)));
+}
+
+std::optional<size_t> close_descriptor_copies(uint32_t process_id, uint32_t thread_id, dev_t device, InodeId inode) {
+  size_t count = 0;
+  for (const ProcessDescriptor descriptor : list_descriptors_on_device(thread_id, device)) {
+    if (get_inode_id(descriptor) != inode) continue;
+    // The copy is from the table of the main thread, which this thread may not share.
+    const UniqueDescriptor copy = duplicate_descriptor({process_id, descriptor.number});
+    if (::syscall(SYS_kcmp, ::gettid(), thread_id, KCMP_FILE, copy.get(), descriptor.number) != 0) return std::nullopt;
+    ++count;
+  }
+  return count;
 }
 
 UniqueDescriptor open_node(int mount_descriptor, uint64_t node, int flags) {

@@ -19,6 +19,7 @@ struct KernelOptions {
   bool is_unprivileged = false;  // The mount also serves callers that it cannot see or trace.
   bool forces_sync_device = false;
   std::optional<Duration> io_timeout_extension = {};  // Overrides that of the configuration.
+  uint64_t memory_limit = kGiB;                       // That of the configuration.
   bool disables_restart = false;
   bool caches_directory_attributes = false;
   std::string subdirectory = "/";  // The directory of the file system that becomes the root of the mount.

@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include <array>
+#include <span>
 #include <tuple>
 
 #include "cluster/file_range.h"
@@ -13,7 +14,7 @@
 namespace dcfs::fuse {
 
 template <typename Arguments>
-void send_notification(int device, fuse_notify_code code, Arguments arguments, iovec payload = {}) {
+void send_notification(int device, int32_t code, Arguments arguments, iovec payload = {}) {
   fuse_out_header header{
       .len = static_cast<uint32_t>(sizeof(header) + sizeof(arguments) + payload.iov_len), .error = code, .unique = 0};
   const std::array<iovec, 3> segments{{{&header, sizeof(header)}, {&arguments, sizeof(arguments)}, payload}};
@@ -30,6 +31,13 @@ inline void invalidate_attributes(int device, InodeId inode) {
 inline void raise_cached_size(int device, InodeId inode, uint64_t size) {
   send_notification(device, FUSE_NOTIFY_STORE, fuse_notify_store_out{.nodeid = inode, .offset = size - 1, .size = 1},
                     {nullptr, 1});
+}
+
+// FUSE_NOTIFY_PRUNE, which the headers before Linux 6.18 lack.
+inline void prune_nodes(int device, std::span<uint64_t> nodes) {
+  constexpr int32_t kPruneCode = 9;
+  const std::array<uint32_t, 4> arguments{static_cast<uint32_t>(nodes.size())};
+  send_notification(device, kPruneCode, arguments, {nodes.data(), nodes.size_bytes()});
 }
 
 // Unmaps the pages that overlap `range`, writes back the dirty ones, and drops them. Waits for each page's lock.

@@ -52,7 +52,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     for (const auto& record : log.list_entries(kDirectoryHandle)) recover_stream(server.directories_.value(), record);
     for (const auto& record : log.list_entries(kLockOwner)) {
       const auto [inode, handle, owner] = record.ids;
-      server.locks_.record_lock_owners_[{inode, handle}].insert(owner);
+      (*server.locks_.record_lock_owners_)[{inode, handle}].insert(owner);
     }
     state.renames.recover_sequences();
     state.nested_mounts.load_logged_entries();
@@ -158,7 +158,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
   void transfer_record(SplitIoTracker::StalledAppend& append) { transfer(append.request_end, append.file_end); }
 
   void transfer_record(LockAttribution& attribution) { transfer(attribution.later_openers_); }
-  void transfer_record(LockOperations& locks) { transfer(locks.record_lock_owners_, *locks.opener_process_ids_); }
+  void transfer_record(LockOperations& locks) { transfer(*locks.record_lock_owners_, *locks.opener_process_ids_); }
 
   void transfer_record(LinkRemovals& removals) {
     transfer(removals.linked_inodes_, make_map_field(removals.removals_, [&](InodeId inode) {

@@ -1,34 +1,12 @@
 """Known issues of memory and time at large counts, and of waits in an outage."""
 
-import os
 import signal
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 
-from harness import KIB, MIB, import_package, make_data
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import BLOCK_SIZE
-from test_library_memory import limit_client_memory, read_memory_size
-
-
-@mark_known_issue("each inode in the kernel's cache takes 1.5 KiB beyond the memory limit", is_race=True)
-def test_cached_inodes_stay_within_the_memory_limit(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create(servers=5, drive_size="64MiB")
-    limit_client_memory(cluster)
-    mount = cluster.mount()
-
-    def create_files(directory):
-        directory.mkdir()
-        for index in range(2000):
-            os.mknod(directory / str(index))
-
-    with ThreadPoolExecutor(40) as pool:
-        list(pool.map(create_files, (mount / str(index) for index in range(40))))
-    with expect_known_failure():
-        assert read_memory_size(cluster.mount_processes[mount].pid, "VmRSS") < (64 + 20 + 32) * MIB
 
 
 @mark_known_issue("a write-back waits for space credit throughout an outage, and an exit waits for it", is_race=True)

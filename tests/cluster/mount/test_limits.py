@@ -7,8 +7,10 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
+import pytest
 from harness import DCFS, KIB, MIB, import_package, make_data, run_command
-from system_calls import NOBODY, expect_errno, open_descriptor, requires_root, run_in_children
+from system_calls import KERNEL_VERSION, NOBODY, expect_errno, open_descriptor, requires_root, run_in_children
+from test_library_memory import limit_client_memory, read_memory_size
 from test_security import get_resident_bytes
 
 MAX_FILE_SIZE = 1 << 62
@@ -167,3 +169,21 @@ def check_memory_of_listings(cluster, is_directory_changing, result_context=cont
 
 def test_listings_stay_within_the_memory_limit(cluster):
     check_memory_of_listings(cluster, is_directory_changing=False)
+
+
+@pytest.mark.skipif(KERNEL_VERSION < [6, 18], reason="needs FUSE_NOTIFY_PRUNE")
+def test_cached_inodes_stay_within_the_memory_limit(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    limit_client_memory(cluster)
+    mount = cluster.mount()
+
+    def create_files(directory):
+        directory.mkdir()
+        for index in range(2000):
+            os.mknod(directory / str(index))
+
+    with ThreadPoolExecutor(40) as pool:
+        list(pool.map(create_files, (mount / str(index) for index in range(40))))
+    assert read_memory_size(cluster.mount_processes[mount].pid, "VmRSS") < (64 + 20 + 32) * MIB
+    assert len(os.listdir(mount / "0")) == 2000 and (mount / "0/0").exists()

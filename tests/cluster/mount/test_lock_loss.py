@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import signal
+import struct
 import subprocess
 import sys
 import time
@@ -103,6 +104,8 @@ def test_a_detached_job_that_has_inherited_a_lost_lock_changes_nothing(cluster, 
         if launcher == "setsid --fork":
             job.wait()
         with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            # A process with its own handle of the file has lost nothing.
+            subprocess.run(["bash", "-ec", "exec 9<lock 8<&9; mkdir unrelated"], cwd=paused_mount, check=True)
             assert job.communicate("\n")[0] == "1\n"
     assert (mount / "journal").exists()
 
@@ -335,15 +338,53 @@ def test_a_job_with_a_lost_lock_changes_nothing_although_its_ancestor_has_the_fi
     assert (mount / "journal").exists()
 
 
-def test_a_process_with_its_own_descriptor_of_a_file_with_a_lost_lock_changes_nothing_until_it_reopens(cluster, mounts):
+def lock_description(file, _):
+    fcntl.fcntl(file, fcntl.F_OFD_SETLKW, struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0))
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf, lock_description])
+def test_only_the_descriptor_of_a_lost_lock_makes_a_process_its_holder(cluster, mounts, lock):
     paused_mount, mount = mounts
-    command = ["flock", "lock", "bash", "-c", "echo locked; read"]
-    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
-        assert job.stdout.readline() == "locked\n"
-        with open(paused_mount / "lock", "rb"), take_lock_during_pause(cluster, paused_mount, mount / "lock"):
-            assert get_errno(os.mkdir, paused_mount / "directory") == errno.EIO
-        with open(paused_mount / "lock", "rb"):
-            os.mkdir(paused_mount / "directory")
+    (mount / "lock").touch()
+    with open(paused_mount / "lock", "r+b") as other_file, open(paused_mount / "lock", "r+b") as lock_file:
+        lock(lock_file, fcntl.LOCK_EX)
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock", lock):
+            for name, files in [("other", [other_file]), ("lock", [lock_file]), ("both", [other_file, lock_file])]:
+                subprocess.run(["mkdir", paused_mount / f"with_{name}"], pass_fds=[file.fileno() for file in files])
+        for file in (lock_file, other_file):
+            assert get_errno(file.close) == errno.EIO
+    assert sorted(os.listdir(mount)) == ["lock", "with_other"]
+
+
+def test_a_detached_job_with_another_descriptor_of_a_file_with_a_lost_lock_is_no_holder(cluster, mounts):
+    paused_mount, mount = mounts
+    (mount / "lock").touch()
+    command = ["bash", "-c", "exec 9<lock; setsid --fork bash -c 'read; mkdir unrelated'"]
+    with (
+        subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job,
+        open(paused_mount / "lock", "rb") as lock_file,
+    ):
+        job.wait()
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            job.communicate(b"\n")
+    assert (mount / "unrelated").exists()
+
+
+def test_a_detached_job_is_no_holder_of_the_lost_lock_of_another_detached_job(cluster, mounts):
+    paused_mount, mount = mounts
+    command = ["bash", "-c", "exec 9>lock; $0; setsid --fork bash -c 'read; mkdir $0' $1"]
+    options = {"cwd": paused_mount, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with (
+        subprocess.Popen([*command, "true", "unrelated"], **options) as job,
+        subprocess.Popen([*command, "flock 9", "refused"], **options) as holder,
+    ):
+        job.wait()
+        holder.wait()
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            job.communicate(b"\n")
+            holder.communicate(b"\n")
+    assert sorted(os.listdir(mount)) == ["lock", "unrelated"]
 
 
 def test_a_detached_job_with_a_lost_lock_changes_nothing_although_the_opener_keeps_another_descriptor(cluster, mounts):
