@@ -1,17 +1,20 @@
 """Open bugs of mounts as clients."""
 
 import contextlib
+import errno
 import fcntl
 import mmap
 import os
+import subprocess
 import sys
 import time
 
 import pytest
-from harness import run_command
+from harness import Cluster, run_command
 from known_issue import expect_known_failure, mark_known_issue
 from networked_cluster import NetworkedCluster, configure_network
-from test_lock_loss import take_lock_during_pause
+from test_lock_loss import get_errno, take_lock_during_pause
+from test_mount_restart import crash_and_restart
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -52,3 +55,41 @@ def test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has
             mapping.flush()
     with expect_known_failure():
         assert (mount / "mapped").read_bytes() == b"old"
+
+
+@mark_known_issue("the kernel and the mount each report the failed write-back of lost stores", is_race=True)
+def test_only_the_first_fsync_of_a_new_descriptor_reports_lost_stores(cluster, monkeypatch):
+    monkeypatch.setattr(Cluster, "restarts_mounts", True)
+    path = cluster.mount() / "file"
+    path.write_bytes(b"old")
+    script = "import mmap, os, sys; m = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0); m[0] = 1; print(); input()"
+    with subprocess.Popen([sys.executable, "-uc", script, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        job.stdout.readline()
+        crash_and_restart(path.parent)
+        job.kill()
+    with open(path, "rb") as file:
+        errors = [get_errno(os.fsync, file) for _ in range(3)]
+        assert (errors[0], errors[2]) == (errno.EIO, 0) or file.read() != b"old"
+    with expect_known_failure():
+        assert errors[1] == 0
+
+
+@mark_known_issue("a page that could be stored to needs a write lease, which waits for old read leases", is_race=True)
+def test_a_failover_beside_a_silent_client_delays_no_page_fault_by_over_2_seconds(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=1", servers=6)
+    silent_mount, mount = cluster.mount(), cluster.mount()
+    (silent_mount / "file").write_bytes(b"data")
+    with (
+        open(mount / "file", "r+b") as file,
+        mmap.mmap(file.fileno(), 0) as mapping,
+        open(os.memfd_create("copy"), "wb", buffering=0) as copy,
+    ):
+        leader_ids = set(cluster.get_status()["metadata"]["leader_servers"])
+        with cluster.pause_mount(silent_mount):
+            cluster.kill_servers(*leader_ids)
+            start_time = time.monotonic()
+            copy.write(mapping)  # Unlike a load, it releases the GIL.
+            duration = time.monotonic() - start_time
+    with expect_known_failure():
+        assert duration < 2

@@ -1,4 +1,6 @@
 // A client that announces a pause, as libdcfs does for a fork.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/system/support/test_client.h"
 
 namespace dcfs {
@@ -78,6 +80,16 @@ TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWritesThroughAFailover) {
   crash_leader();
   EXPECT_EQ(other_.get_attributes(file_.attributes.inode_id()).size(), 8);
   simulator_.run_for(15s);
+}
+
+// Expected to fail. The shard cannot tell it from a crash in a pause, after which the locks must end.
+TEST_F(AnnouncedPauseTest, ItKeepsItsLocksFor22Seconds) {
+  ASSERT_TRUE(try_lock(holder_));
+  set_pausing(true);
+  pause_holder(22s);
+  simulator_.run_for(21s);
+  const bool is_lock_lost = try_lock(other_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lock_lost), "is_lock_lost");
 }
 
 TEST_F(AnnouncedPauseTest, ItKeepsItsLocksThroughAFailover) {
