@@ -21,6 +21,8 @@ constexpr int64_t kCapacityPerTargetByte = 64;
 constexpr Duration kIdleTime = 2s;
 // Each renewal gives up what has become too much spare credit, which other clients may be waiting for.
 constexpr Duration kRenewalInterval = timeouts::kSessionTerm / 3;
+// A stream commits once a second.
+constexpr Duration kOverdueCommitAge = 2s;
 constexpr Duration kPartialGrantRetryDelay = 100ms;
 
 }  // namespace
@@ -83,6 +85,16 @@ void SpaceCredit::release(uint64_t raw_bytes, uint64_t stored_raw_bytes) {
   unreported_bytes_ += stored_raw_bytes;
 }
 
+SpaceCredit::UncommittedStores::iterator SpaceCredit::add_uncommitted_store(uint64_t raw_bytes) {
+  return uncommitted_stores_.emplace(get_time(), raw_bytes);
+}
+
+uint64_t SpaceCredit::sum_overdue_bytes() const {
+  const auto sizes = std::views::values(std::ranges::subrange(
+      uncommitted_stores_.begin(), uncommitted_stores_.upper_bound(get_time() - kOverdueCommitAge)));
+  return std::reduce(sizes.begin(), sizes.end());
+}
+
 Task<> SpaceCredit::return_spare_credit() {
   last_use_time_ = last_call_time_ = TimePoint::min();
   demand_changed_.notify_all();
@@ -130,7 +142,7 @@ TimePoint SpaceCredit::get_next_call_time() const {
         demands_.empty() ? 0s : get_time() - std::min(get_time(), find_oldest_demand()->second);
     return last_call_time_ + std::clamp(blocked_duration / 16, kPartialGrantRetryDelay, kRenewalInterval);
   }
-  if (counted_bytes_ == 0 && unreported_bytes_ == 0) return TimePoint::max();
+  if (counted_bytes_ == 0 && unreported_bytes_ == 0 && uncommitted_stores_.empty()) return TimePoint::max();
   return last_call_time_ + kRenewalInterval;
 }
 
@@ -165,9 +177,10 @@ proto::AcquireSpaceCredit::Request SpaceCredit::prepare_request() {
 
   proto::AcquireSpaceCredit::Request request;
   request.set_client_id(client_id_);
-  request.set_held_bytes(held_bytes_);
+  const uint64_t overdue_bytes = sum_overdue_bytes();
+  request.set_held_bytes(held_bytes_ + overdue_bytes);
   request.set_stored_bytes(std::exchange(unreported_bytes_, 0));
-  request.set_reserved_bytes(reserved_bytes_ + get_demanded_bytes());
+  request.set_reserved_bytes(reserved_bytes_ + get_demanded_bytes() + overdue_bytes);
   if (is_blocked) {
     for (auto& [raw_bytes, blocked_time] : demands_) blocked_time = std::min(blocked_time, get_time());
     // The smallest demand may get credit, and the oldest a refusal, so they take turns.

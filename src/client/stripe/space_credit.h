@@ -14,6 +14,8 @@ namespace dcfs {
 // A client's reservation of cluster space, which keeps buffered data from meeting kNoSpace.
 class SpaceCredit {
  public:
+  using UncommittedStores = std::multimap<TimePoint, uint64_t>;  // The raw bytes, by the time of the store.
+
   SpaceCredit(ClusterClient& cluster, std::shared_ptr<const DriveMonitor> monitor);
 
   // Returns the raw bytes that stripes occupy if they hold only `file_bytes`, only the last one is short, and the
@@ -27,6 +29,10 @@ class SpaceCredit {
   void resize_reservation(uint64_t old_raw_bytes, uint64_t new_raw_bytes);
   // Ends a reservation, after the data was discarded, or stored in stripes of `stored_raw_bytes`.
   void release(uint64_t raw_bytes, uint64_t stored_raw_bytes);
+  // Stripes are deleted if their id range closes before their commit, and the data is then stored again. So once a
+  // commit is overdue, its `raw_bytes` are declared as credit, and no other writer gets the space of those stripes.
+  UncommittedStores::iterator add_uncommitted_store(uint64_t raw_bytes);
+  void remove_uncommitted_store(UncommittedStores::iterator store) { uncommitted_stores_.erase(store); }
   // True if the manager has last reported almost no unreserved space, so that other writers may be waiting for credit.
   bool is_space_exhausted() const { return std::cmp_less(max_spare_bytes_, kMiB); }
   // Returns the spare credit, for a client that is about to exit. If the manager does not answer soon, it lapses.
@@ -39,6 +45,7 @@ class SpaceCredit {
 
   int64_t get_unreserved_bytes() const { return held_bytes_ - reserved_bytes_; }
   int64_t get_demanded_bytes() const;
+  uint64_t sum_overdue_bytes() const;
   int64_t get_max_target_bytes() const;
   int64_t get_spare_target_bytes() const;
   bool needs_refill() const;
@@ -60,6 +67,7 @@ class SpaceCredit {
   int64_t reserved_bytes_ = 0;    // Raw, for buffered data.
   int64_t unreported_bytes_ = 0;  // Raw, stored since the last call.
   Demands demands_;
+  UncommittedStores uncommitted_stores_;
   int64_t target_bytes_;     // The unreserved credit that a refill aims for.
   int64_t max_spare_bytes_;  // The limit on it that the manager last set.
   TimePoint last_use_time_;

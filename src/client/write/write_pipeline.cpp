@@ -287,7 +287,7 @@ void WritePipeline::start_store(Batch& batch) {
 Task<> WritePipeline::finish_store(Batch& batch, Task<StoreResult> store) {
   const StoreResult stripes = co_await store;
   if (stripes.is_ok()) {
-    batch.space.consume_space(sum_raw_bytes(*stripes));
+    batch.space.record_uncommitted_store(sum_raw_bytes(*stripes));
     batch.extents = make_extents(list_runs(batch.fragments), *stripes);
   } else {
     batch.extents = stripes.get_status();

@@ -70,10 +70,14 @@ WriteReservation& WriteReservation::operator=(WriteReservation&& other) noexcept
   std::swap(credit_, other.credit_);
   std::swap(space_bytes_, other.space_bytes_);
   std::swap(raw_bytes_, other.raw_bytes_);
+  std::swap(uncommitted_store_, other.uncommitted_store_);
   return *this;
 }
 
-WriteReservation::~WriteReservation() { consume_space(0); }
+WriteReservation::~WriteReservation() {
+  consume_space(0);
+  if (uncommitted_store_) credit_->remove_uncommitted_store(*uncommitted_store_);
+}
 
 void WriteReservation::transfer(WriteReservation& target, uint64_t bytes) {
   memory_.transfer(target.memory_, bytes);
@@ -82,6 +86,16 @@ void WriteReservation::transfer(WriteReservation& target, uint64_t bytes) {
 
 void WriteReservation::consume_space(uint64_t raw_bytes) {
   if (std::exchange(space_bytes_, 0) > 0) credit_->release(std::exchange(raw_bytes_, 0), raw_bytes);
+}
+
+void WriteReservation::record_uncommitted_store(uint64_t raw_bytes) {
+  if (credit_ == nullptr) return;
+  if (uncommitted_store_) {
+    credit_->remove_uncommitted_store(*uncommitted_store_);
+    credit_->release(/*raw_bytes=*/0, raw_bytes);
+  }
+  consume_space(raw_bytes);
+  uncommitted_store_ = credit_->add_uncommitted_store(raw_bytes);
 }
 
 void WriteReservation::transfer_space(WriteReservation& target, uint64_t bytes) {

@@ -50,6 +50,8 @@ class WriteReservation {
   void transfer_space(WriteReservation& target, uint64_t bytes);
   // Turns the reserved space into used space, counted as one stripe.
   void consume_space(uint64_t raw_bytes);
+  // Like consume_space(), for data that may have to be stored again until the reservation is destroyed.
+  void record_uncommitted_store(uint64_t raw_bytes);
   ByteCharge& get_memory() { return memory_; }
 
  private:
@@ -61,6 +63,7 @@ class WriteReservation {
   SpaceCredit* credit_ = nullptr;
   uint64_t space_bytes_ = 0;  // Of data.
   uint64_t raw_bytes_ = 0;    // Reserved for them.
+  std::optional<SpaceCredit::UncommittedStores::iterator> uncommitted_store_;
 };
 
 // Shares write-behind among all files of a client: admits writes in arrival order, bounds the stripes in flight, and
