@@ -61,6 +61,11 @@ class RebuildPlanner {
     uint32_t failure_count = 0;  // Consecutive. If it is 0, the delay applies only to repeatable goals.
     Destinations failed_destinations;
   };
+  // The destinations of a task that has ended because their members returned. They keep its pieces for some time.
+  struct AbandonedSlots {
+    TimePoint expiry_time;
+    Destinations destinations;
+  };
   struct RebuildStart {
     TimePoint time;
     uint64_t rebuilt_bytes = 0;
@@ -87,6 +92,9 @@ class RebuildPlanner {
   // do not outdate it.
   Destinations choose_destinations(GroupId id, const TaskGoal& goal, const Destinations& preferred,
                                    const Destinations& avoided);
+  // Remembers the destinations of the running task that `goal` does not need. Adds those of earlier tasks to
+  // `preferred`, so that a flapping server's next outage does not rebuild their pieces again.
+  void reuse_abandoned_slots(GroupId id, const TaskGoal& goal, Destinations& preferred);
   void plan_task(GroupId group, StateUpdate& update);
   void start_task(GroupId group, const TaskGoal& goal, const Destinations& destinations, StateUpdate& update);
   bool can_plan_next_task() const;
@@ -109,6 +117,7 @@ class RebuildPlanner {
   std::set<GroupId> rebuilding_groups_;  // With a task that restores redundancy, or waiting to retry one.
   std::map<GroupId, Delay> delays_;
   std::set<std::pair<TimePoint, GroupId>> delay_ends_;
+  std::map<GroupId, AbandonedSlots> abandoned_slots_;
   std::set<GroupId> blocked_groups_;  // Some slot has no possible destination.
   TimePoint blocked_retry_time_;
   uint64_t moved_bytes_ = 0;

@@ -55,11 +55,13 @@ GroupTaskRun::GroupTaskRun(const TaskEnvironment& environment, const proto::Grou
   }
 }
 
-// After a single interruption, the next task often has another worker or goal, and the transfers would only delay it.
+// After a single interruption, the next task often has another worker or goal, and the reads would only delay it. A
+// store that is cancelled would be written twice.
 GroupTaskRun::~GroupTaskRun() {
   environment_.scheduler.remove_queue(*this);
   transfers_.cancel();
-  if (!follows_interrupted_run_) stripe_transfers_.clear();
+  if (!follows_interrupted_run_)
+    std::erase_if(stripe_transfers_, [](const auto& entry) { return !entry.second->has_started_store(); });
   if (is_interrupted_) environment_.interrupted_runs.add_run(task_.group_id(), std::move(stripe_transfers_));
 }
 

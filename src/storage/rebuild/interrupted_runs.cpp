@@ -33,6 +33,7 @@ bool StripeTransfer::can_serve(const FetchRequest& request) const {
 }
 
 Task<Status> StripeTransfer::start_store(Task<Status> store) {
+  has_started_store_ = true;
   const Future<Status> outcome;
   scope_.spawn([store = std::move(store), outcome]() mutable -> Task<> { outcome.set(co_await store); },
                traffic_class_);

@@ -21,6 +21,7 @@ class StripeTransfer {
   Duration get_median_read_time() const { return fetch_.get_median_read_time(); }
   // Starts `store`, which must not refer to the caller, and returns a wait for its result.
   Task<Status> start_store(Task<Status> store);
+  bool has_started_store() const { return has_started_store_; }
 
  private:
   const StripeLayout layout_;
@@ -29,6 +30,7 @@ class StripeTransfer {
   StripeFetch fetch_;
   Future<Result<std::vector<PieceRange>>> pieces_;
   bool has_failed_ = false;
+  bool has_started_store_ = false;
   TaskScope scope_;
 };
 

@@ -534,3 +534,20 @@ def test_the_status_counts_no_replaced_stripe_while_three_servers_are_down(prepa
     cluster, _ = lose_three_servers_without_replicas(prepare_cluster)
     with expect_known_failure():
         wait_until(lambda: cluster.get_status()["stripes"]["two_pieces_lost"] == 0, timeout=20)
+
+
+def test_flapping_makes_slow_survivors_write_the_data_at_most_once(prepare_cluster):
+    cluster = prepare_cluster()
+    settings = ["--set", "rebuild.grace_period=1s", "--set", "membership.down_timeout=1s"]
+    cluster.create(*settings, "--drive-bandwidth", "4MiB", servers=14)
+    (cluster.mount() / "file").write_bytes(make_data(192 * MIB, 0))
+    time.sleep(1)
+    status = cluster.get_status()
+    victim = cluster.list_leaders_first()[-1]
+    for _ in range(10):
+        for signal_number, seconds in [(signal.SIGSTOP, 2.5), (signal.SIGCONT, 0.5)]:
+            cluster.signal_server(victim, signal_number)
+            time.sleep(seconds)
+    cluster.wait_until_healthy()
+    written_bytes = sum(server["rebuild_write_bytes"] for server in cluster.get_status()["servers"])
+    assert written_bytes <= status["servers"][victim]["used_raw_bytes"]

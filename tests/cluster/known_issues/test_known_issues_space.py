@@ -3,8 +3,6 @@
 import contextlib
 import errno
 import os
-import signal
-import time
 
 from harness import MIB, make_data, wait_until
 from known_issue import expect_known_failure, mark_known_issue
@@ -23,27 +21,6 @@ def test_a_write_to_an_allocated_range_succeeds_in_a_full_cluster(prepare_cluste
         for _ in range(16):
             with expect_known_failure(errno.ENOSPC):
                 allocated.write(bytes(MIB))
-
-
-@mark_known_issue(
-    "a flapping server's return cancels the tasks in progress, so their pieces are rebuilt again", is_race=True
-)
-def test_flapping_makes_slow_survivors_write_the_data_at_most_once(prepare_cluster):
-    cluster = prepare_cluster()
-    settings = ["--set", "rebuild.grace_period=1s", "--set", "membership.down_timeout=1s"]
-    cluster.create(*settings, "--drive-bandwidth", "4MiB", servers=14)
-    (cluster.mount() / "file").write_bytes(make_data(192 * MIB, 0))
-    time.sleep(1)
-    status = cluster.get_status()
-    victim = cluster.list_leaders_first()[-1]
-    for _ in range(10):
-        for signal_number, seconds in [(signal.SIGSTOP, 2.5), (signal.SIGCONT, 0.5)]:
-            cluster.signal_server(victim, signal_number)
-            time.sleep(seconds)
-    cluster.wait_until_healthy()
-    written_bytes = sum(server["rebuild_write_bytes"] for server in cluster.get_status()["servers"])
-    with expect_known_failure():
-        assert written_bytes <= status["servers"][victim]["used_raw_bytes"]
 
 
 @mark_known_issue("if a client and a shard's leader crash together, older deleted files are kept for 5 minutes")

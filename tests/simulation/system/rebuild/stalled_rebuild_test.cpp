@@ -154,6 +154,43 @@ TEST(StalledRebuildTest, ARebuildEndsAlthoughADestinationOfEveryTaskKeepsRestart
   EXPECT_THAT(fixture.list_unreadable_files(), IsEmpty());
 }
 
+// The parameter is the seed.
+class InterruptedRebuildTest : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedRebuildTest, testing::Values(2, 3));
+
+TEST_P(InterruptedRebuildTest, FlappingMakesSlowSurvivorsWriteTheDataAtMostOnce) {
+  StalledRebuildFixture fixture({.seed = GetParam(),
+                                 .server_count = 14,
+                                 .settings = {{"membership.down_timeout", "1s"}, {"metadata.shards", "1"}}});
+  SimulatedCluster& cluster = fixture.cluster;
+  proto::SetSetting::Request request;
+  request.set_key("rebuild.grace_period");
+  request.set_value("1s");
+  ASSERT_TRUE(fixture.call_manager<proto::SetSetting>(request).is_ok());
+  fixture.write_files(24, 8 * kMiB);
+  for (ServerId id = 0; id < 14; ++id) cluster.get_server(id).drives[0]->set_speed({.bandwidth = 4 * kMiB});
+  const auto old_status = fixture.get_status();
+  ServerId victim = 0;
+  while (std::ranges::count(old_status.replica_servers(), victim) > 0) ++victim;
+  for (int flap = 0; flap < 10; ++flap) {
+    cluster.get_server(victim).process->pause();
+    fixture.run_for(2500ms);
+    cluster.get_server(victim).process->resume();
+    fixture.run_for(500ms);
+  }
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  fixture.run_for(2s);
+  const auto status = fixture.get_status();
+  uint64_t written_bytes = 0;
+  for (const auto& server : status.servers()) {
+    for (const TrafficClass traffic_class : {TrafficClass::kUrgentRebuild, TrafficClass::kGentleRebuild})
+      written_bytes += server.drives(0).written_bytes(static_cast<int>(traffic_class));
+  }
+  EXPECT_GT(written_bytes, 0);
+  EXPECT_LE(written_bytes, old_status.servers(victim).drives(0).used_bytes());
+}
+
 TEST(StalledRebuildTest, ASourceThatReturnsWithAnOldDiskDuringARebuildLeavesNoPieceMissing) {
   StalledRebuildFixture fixture({.server_count = 14, .settings = {{"metadata.shards", "1"}}});
   SimulatedCluster& cluster = fixture.cluster;
