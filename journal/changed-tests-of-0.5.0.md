@@ -4,8 +4,8 @@ Each was read by a tester (a model) who had not written the change.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `UrgentRebuildTest.StartsOnceOneOfThreeLostServersReturns`, both `DeferredStripeTest` cases | Count the stripes that files refer to | As strict for those. They no longer check the status's count, which the fix of L47 made wrong (E71). |
-| `test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down` | The same. The original assertion is an expected failure. | The original is right, and the status is wrong (E71). The first replacement trusted the map and could overrun its 20 s. At the reader's advice it now asserts the time, kills a fourth server and reads the files. |
+| `UrgentRebuildTest.StartsOnceOneOfThreeLostServersReturns`, both `DeferredStripeTest` cases | Count the stripes that files refer to | As strict for those. They no longer checked the status's count, which the fix of L47 had made wrong. The [fix of E71](bugs/suspended-deletions-count-as-at-risk.md) has restored the originals. |
+| `test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down` | The same | The original was right, and is part of the test again. The first replacement trusted the map and could overrun its 20 s. At the reader's advice it now asserts the time, kills a fourth server and reads the files. |
 | `DeletionsContinueAfterNineConsecutiveLosses…` | The backup follows `fsck` | Slightly weaker, as the new rule for backups intends |
 | `TheStatusShowsASuspensionUntil…` | Removes nine servers instead of one | Weaker on resumption, by the fix of L47. Stricter about the suspension. |
 | `RandomRecoveryTest`, `placement_rack_test.cpp`, `LockAttributionTest`, the role table | Moved or adapted | As strict |

@@ -5,5 +5,5 @@
 - **Cause.** A simple majority of the witnesses confirmed deletions.
 - **Fix.** A deletion, and a change of the list, also need all witnesses but a loss that the data survives. So P + 1 fenced failure domains stop the superseded side. A recovery starts a change to a list without the silent servers, so that they do not suspend its own side. With P or fewer fenced domains no fix exists: the other side sees only a tolerated loss, in which it has to keep freeing space.
 - **Cost.** More than P failure domains that go silent within one grace period suspend deletions and replacing backups until all but P have returned or are removed with `--force`. Before, that took half of them. `TheStatusShowsASuspensionUntilDestroyedServersAreRemoved` therefore removes nine of its eleven servers instead of one, and one `ExcessLossTest` removes one of its three.
-  Stripes that are rewritten meanwhile stay on the drives, and the status counts them as lacking a spare. So three tests of urgent rebuilds now count the stripes that files refer to.
-- **Test.** `SupersededMajorityTest` and `LostWitnessTest`.
+  Stripes that are rewritten meanwhile stay on the drives, and [the status omits them](suspended-deletions-count-as-at-risk.md).
+- **Test.** `SupersededMajorityTest` and `LostWitnessTest`. [What remains](../partitioned-servers.md) has an expected failure.

@@ -1,5 +1,6 @@
 #include "admin/credential_calls.h"
 
+#include "admin/recovery/drive_marks.h"
 #include "client/volume/volume_calls.h"
 #include "common/timeouts.h"
 
@@ -39,8 +40,13 @@ Task<Status> update_credential(ClusterClient& cluster, proto::UpdateCredential::
     DCFS_CO_ASSIGN_OR_RETURN(const auto listing, co_await list_credentials(cluster));
     request.set_known_epoch(listing.map_epoch());
     const auto response = co_await call_manager<proto::UpdateCredential>(cluster, request);
+    if (response.is_ok()) break;
     if (response.get_code() != ErrorCode::kStaleVersion) co_return response.get_status();
   }
+  const Result<proto::ListCredentials::Response> listing = co_await list_credentials(cluster);
+  Status status = listing.get_status();
+  if (listing.is_ok()) status = co_await recovery::mark_credentials(cluster, listing->map_epoch());
+  co_return status.add_context("the credential has changed, but a recovery could undo that, so repeat the command");
 }
 
 Task<Result<proto::ListCredentials::Response>> list_credentials(ClusterClient& cluster) {

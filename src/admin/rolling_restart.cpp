@@ -4,6 +4,7 @@
 #include <map>
 
 #include "admin/bootstrap.h"
+#include "admin/rolling_restart_lock.h"
 #include "admin/service_modes.h"
 #include "common/timeouts.h"
 
@@ -18,6 +19,19 @@ class RollingRestart {
       : loop_(client.get_loop()), cluster_(client.get_cluster()), options_(options) {}
 
   Status run() {
+    // The lock of an interrupted run has to expire first.
+    Status status =
+        loop_.run_task([&] { return lock_.emplace(cluster_).acquire(2 * timeouts::kRecoveryLockLifetime); });
+    if (status.is_ok()) status = restart_domains();
+    loop_.run_task([&]() -> Task<> {
+      lock_.reset();
+      co_return;
+    });
+    return status;
+  }
+
+ private:
+  Status restart_domains() {
     DCFS_ASSIGN_OR_RETURN(const auto status, loop_.run_task([&] { return fetch_status(); }));
     const std::vector<Domain> domains = list_domains(status);
     for (size_t index = 0; index < domains.size(); ++index) {
@@ -27,7 +41,6 @@ class RollingRestart {
     return {};
   }
 
- private:
   bool needs_restart(const proto::ServerRecord& server) const {
     return options_.target_version.empty() || !(server.version() + ' ').starts_with(options_.target_version + ' ');
   }
@@ -49,10 +62,10 @@ class RollingRestart {
     co_return status;
   }
 
-  Task<Result<proto::ServerRecord>> fetch_server(ServerId id) {
+  Task<Result<proto::GetClusterStatus::Server>> fetch_server(ServerId id) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await fetch_status());
     for (const proto::GetClusterStatus::Server& server : status.servers()) {
-      if (server.record().id() == id) co_return server.record();
+      if (server.record().id() == id) co_return server;
     }
     co_return make_error(ErrorCode::kNotFound, "there is no server {}", id);
   }
@@ -79,13 +92,15 @@ class RollingRestart {
   Status restart_domain(const Domain& domain) {
     std::vector<ServerId> prepared_ids;
     Domain restarted_servers;
+    old_incarnations_.clear();
     for (const proto::ServerRecord& server : domain) {
       DCFS_ASSIGN_OR_RETURN(const bool is_prepared, loop_.run_task([&] { return prepare_server(server.id()); }));
       if (!is_prepared) continue;
       prepared_ids.push_back(server.id());
       DCFS_ASSIGN_OR_RETURN(const auto current, loop_.run_task([&] { return fetch_server(server.id()); }));
       // The recorded version is that of the last heartbeat, and says nothing about a server that has failed to start.
-      if (needs_restart(server) || current.state() != proto::UP) {
+      if (needs_restart(server) || current.record().state() != proto::UP) {
+        old_incarnations_[server.id()] = current.incarnation();
         restarted_servers.push_back(server);
       } else {
         report_progress(fmt::format("ending the maintenance of server {}, which needs no restart", server.id()));
@@ -94,6 +109,8 @@ class RollingRestart {
     for (const proto::ServerRecord& server : restarted_servers) {
       report_progress(fmt::format("restarting server {}", server.id()));
     }
+    // A second run may hold the lock of a restarted server until it gives up.
+    DCFS_RETURN_IF_ERROR(loop_.run_task([&] { return lock_->acquire(timeouts::kRecoveryStepTimeout); }));
     DCFS_RETURN_IF_ERROR(options_.restart_servers(restarted_servers));
     for (const ServerId id : prepared_ids) DCFS_RETURN_IF_ERROR(loop_.run_task([&] { return return_to_service(id); }));
     return {};
@@ -103,7 +120,8 @@ class RollingRestart {
   Task<Result<bool>> prepare_server(ServerId id) {
     std::string last_refusal;
     for (const TimePoint deadline = get_time() + options_.step_timeout;; co_await sleep_for(timeouts::kRetryDelay)) {
-      DCFS_CO_ASSIGN_OR_RETURN(const proto::ServerRecord server, co_await fetch_server(id));
+      DCFS_CO_ASSIGN_OR_RETURN(const auto description, co_await fetch_server(id));
+      const proto::ServerRecord& server = description.record();
       const bool is_leaving = server.mode() > proto::MAINTENANCE;
       if (is_leaving || (options_.skips_out_servers && server.state() == proto::OUT)) {
         report_progress(
@@ -123,7 +141,13 @@ class RollingRestart {
 
   Task<Status> return_to_service(ServerId id) {
     DCFS_CO_RETURN_IF_ERROR(co_await leave_maintenance(cluster_, id, options_.step_timeout));
-    DCFS_CO_ASSIGN_OR_RETURN(const proto::ServerRecord server, co_await fetch_server(id));
+    DCFS_CO_ASSIGN_OR_RETURN(const auto description, co_await fetch_server(id));
+    const proto::ServerRecord& server = description.record();
+    if (options_.target_version.empty() && description.incarnation() != 0 &&
+        description.incarnation() == old_incarnations_[id]) {
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "server {} has the same process as before its restart command, expected a new one", id);
+    }
     if (options_.target_version.empty() || !needs_restart(server)) co_return Status();
     co_return make_error(ErrorCode::kInvalidArgument, "server {} has version {} after its restart, expected {}", id,
                          server.version(), options_.target_version);
@@ -133,6 +157,8 @@ class RollingRestart {
   ClusterClient& cluster_;
   const RollingRestartOptions& options_;
   std::string progress_prefix_;
+  std::optional<RollingRestartLock> lock_;         // It belongs to `loop_`.
+  std::map<ServerId, uint64_t> old_incarnations_;  // Of the servers that are being restarted.
 };
 
 }  // namespace

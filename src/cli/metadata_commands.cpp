@@ -97,7 +97,7 @@ void add_metadata_commands(CLI::App& app) {
   restore.add_flag("--trust-backup", arguments->recovery.trusts_backup,
                    "Proceed although drives have pieces of another `dcfs init` or copy, or a group was rolled back");
   recover.add_flag("--accept-former-member", arguments->recovery.accepts_former_member,
-                   "Recover a shard from a replica that has left it, which loses all changes since then");
+                   "Recover a shard from a replica that has left it or is older than the latest backup");
   for (CLI::App* command : {&backup, &restore}) {
     command->add_option("file", arguments->backup_path, "The backup file")
         ->required()

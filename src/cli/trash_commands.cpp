@@ -27,6 +27,7 @@ struct TrashArguments {
 using Output = Task<Result<std::string>>;
 
 std::string get_state_name(const Entry& entry) {
+  if (entry.is_partial() && entry.record().state() == proto::TrashRecord::RETAINED) return "partial";
   return boost::to_lower_copy(proto::TrashRecord::State_Name(entry.record().state()));
 }
 
@@ -69,6 +70,8 @@ Output run_restore(TrashClient& trash, VolumeId volume_id, const TrashArguments&
   DCFS_CO_ASSIGN_OR_RETURN(const Entry entry, co_await trash.find_entry(volume_id, arguments.id));
   const std::string path = arguments.path.empty() ? entry.record().path() : arguments.path;
   const Status status = co_await trash.restore_entry(volume_id, entry.id(), path);
+  if (status.is_ok() && (entry.is_partial() || entry.record().state() == proto::TrashRecord::BLOCKED))
+    co_return fmt::format("Restored the remainder of {:?}: a purge may have deleted some of its files\n", path);
   if (status.is_ok()) co_return fmt::format("Restored {:?}\n", path);
   co_return make_error(status.get_code(), "cannot restore {:?}: {}{}", path, status.get_message(),
                        entry.record().state() == proto::TrashRecord::PURGING ? "" : "; --to PATH chooses another path");
@@ -85,7 +88,7 @@ Output run_purge(TrashClient& trash, VolumeId volume_id, const TrashArguments& a
   }
   std::set<std::string> ids;
   for (const Entry& entry : entries) {
-    const Status status = co_await trash.start_purge(volume_id, entry.id());
+    const Status status = co_await trash.ensure_purge(volume_id, entry);
     if (!arguments.is_all || status.get_code() != ErrorCode::kNotFound) DCFS_CO_RETURN_IF_ERROR(status);
     ids.insert(entry.id());
   }

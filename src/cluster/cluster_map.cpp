@@ -90,6 +90,7 @@ void ClusterMap::retire_older_records() {
 
 void ClusterMap::put_setting(const proto::SettingRecord& record) {
   setting_records_.put(record.key(), record);
+  if (record.key() == kRehearsalAddressesKey) return;
   // Letter case and spaces have no meaning in a stored value, although new input such as "1M" is refused as ambiguous.
   std::string value = boost::to_lower_copy(record.value());
   std::erase_if(value, boost::is_space());

@@ -43,6 +43,8 @@ bool Lineage::is_known_ancestor_of(uint64_t other_id) const {
   return is_derived_id(other_id, id) || (ancestor_ids.empty() && have_same_inherited_bits(id, other_id));
 }
 
+uint32_t get_init_id(uint64_t lineage_id) { return lineage_id & kInheritedBits; }
+
 std::optional<uint64_t> find_lineage_id(const ClusterMap& map) {
   const proto::RaftGroupRecord* manager = map.get_raft_groups().find(kManagerRaftGroup);
   if (manager == nullptr) return std::nullopt;

@@ -21,6 +21,8 @@ struct Lineage {
   bool is_known_ancestor_of(uint64_t other_id) const;
 };
 
+// Returns the bits of `lineage_id` that all copies of one `dcfs init` share.
+uint32_t get_init_id(uint64_t lineage_id);
 // Returns nothing until `map` has the manager's record. An init of format version 1 drew no id, so the format id of its
 // first drive serves, which all of its generations and backups share.
 std::optional<uint64_t> find_lineage_id(const ClusterMap& map);

@@ -34,6 +34,8 @@ struct ClusterSettings {
 // After the initialization of a cluster, only the finalization of an upgrade changes these two settings.
 inline constexpr std::string_view kFeatureLevelKey = "cluster.feature_level";
 inline constexpr std::string_view kMinClientLevelKey = "cluster.min_client_level";
+// Its record is not among the ClusterSettings. It has the `servers` of a rehearsal's restore, separated by spaces.
+inline constexpr std::string_view kRehearsalAddressesKey = "cluster.rehearsal_addresses";
 
 namespace features {
 // Stripes of 8+3 pieces use the Clay codec. Clients decode them, so it needs this minimum client level too.

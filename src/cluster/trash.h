@@ -21,6 +21,15 @@ inline std::string make_trash_name(VolumeId volume_id, std::string_view id = {})
   return fmt::format("{}-{}", volume_id, id);
 }
 
+// The stored path of an entry ends with a slash if a purge before a recovery may have deleted some of its files. No
+// other path does, and a release that does not know this restores the entry to the same path.
+inline bool is_partial(const proto::TrashRecord& record) { return record.path().ends_with('/'); }
+
+inline void set_partial(proto::TrashRecord& record, bool has_lost_files) {
+  if (is_partial(record)) record.mutable_path()->pop_back();
+  if (has_lost_files) record.mutable_path()->push_back('/');
+}
+
 struct TrashName {
   VolumeId volume_id = 0;
   std::string_view id;

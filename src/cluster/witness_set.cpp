@@ -100,6 +100,14 @@ std::set<ServerId> list_other_witness_ids(const proto::WitnessSet& set, const st
   return ids;
 }
 
+std::set<ServerId> list_up_server_ids(const ClusterMap& map) {
+  std::set<ServerId> ids;
+  for (const auto& [id, server] : map.get_servers().get_records()) {
+    if (server.state() == proto::UP) ids.insert(ids.end(), id);
+  }
+  return ids;
+}
+
 bool is_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers) {
   return has_most_domains(set.witnesses(), servers) &&
          (set.next_witnesses().empty() || has_most_domains(set.next_witnesses(), servers));
@@ -107,6 +115,11 @@ bool is_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers) 
 
 bool is_deletion_quorum(const ClusterMap& map, const proto::WitnessSet& set, const std::set<ServerId>& servers) {
   return is_quorum(set, servers) && is_tolerated_loss(map, get_latest_list(set), servers);
+}
+
+bool has_deletion_quorum_up(const ClusterMap& map) {
+  const proto::WitnessSet& set = get_witness_set(map);
+  return set.witnesses().empty() || is_deletion_quorum(map, set, list_up_server_ids(map));
 }
 
 // The change still needs a quorum of the current list, which every other recovery has to meet.

@@ -15,11 +15,14 @@ const proto::WitnessSet& get_witness_set(const ClusterMap& map);
 std::set<ServerId> list_witness_ids(const proto::WitnessSet& set);
 // Returns the witnesses that are not in `servers`.
 std::set<ServerId> list_other_witness_ids(const proto::WitnessSet& set, const std::set<ServerId>& servers);
+std::set<ServerId> list_up_server_ids(const ClusterMap& map);
 // True if, for each list of `set`, `servers` has most witnesses of most failure domains. Any two quorums intersect.
 bool is_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers);
 // True if `servers` is a quorum, and the data would survive the loss of the other witnesses of the latest list. So a
 // recovery that has fenced more than that stops its predecessor, whether or not it has met every quorum.
 bool is_deletion_quorum(const ClusterMap& map, const proto::WitnessSet& set, const std::set<ServerId>& servers);
+// True if `map` has no witnesses, or if those that it shows as up are such a quorum.
+bool has_deletion_quorum_up(const ClusterMap& map);
 // For a recovery that has reached only `servers`: starts a change to a list without the others, if they would suspend
 // deletions. Returns false if it has left `set` unchanged.
 bool exclude_lost_witnesses(const ClusterMap& map, proto::WitnessSet& set, const std::set<ServerId>& servers);

@@ -21,7 +21,7 @@ struct CommitMark {
 };
 
 // The capacity of a drive's superblock.
-inline constexpr size_t kMaxCommitMarkCount = 128;
+inline constexpr size_t kMaxCommitMarkCount = 101;
 
 // Passes the marks between the Raft replicas of a server and its data drives, which keep them if the Raft stores are
 // rolled back. Thread-safe.

@@ -62,6 +62,8 @@ struct ScrubProgress {
   bool operator==(const ScrubProgress&) const = default;
 };
 
+inline constexpr size_t kMaxRestoreMarksSize = 622;
+
 // What a drive remembers of its cluster's recoveries, in case the servers lose their directories. 0 on a new drive.
 struct GenerationMarks {
   uint64_t lineage_id = 0;          // Identifies the `dcfs init` that the pieces belong to.
@@ -72,6 +74,7 @@ struct GenerationMarks {
   // The cluster's feature level and minimum client level. Both are 0 at the base level.
   uint32_t cluster_level = 0;
   uint32_t min_client_level = 0;
+  std::string restore_marks;  // A serialized RestoreMarks of at most kMaxRestoreMarksSize bytes.
   bool operator==(const GenerationMarks&) const = default;
 };
 

@@ -21,7 +21,10 @@ constexpr size_t kExtentFieldSize = 5;
 constexpr size_t kCommitMarksOffset = 1024;
 constexpr size_t kMaxSuspectExtentCount = (kCommitMarksOffset - kSuspectExtentsOffset) / (2 * kExtentFieldSize);
 constexpr size_t kCommitMarkSize = 24;
-static_assert(kCommitMarksOffset + kMaxCommitMarkCount * kCommitMarkSize == kBlockSize);
+// It follows the end of the commit marks. Releases up to 0.5.0 can have further ones there instead.
+constexpr size_t kRestoreMarksOffset = kCommitMarksOffset + (kMaxCommitMarkCount + 1) * kCommitMarkSize;
+constexpr size_t kRestoreMarksLengthSize = 2;
+static_assert(kRestoreMarksOffset + kRestoreMarksLengthSize + kMaxRestoreMarksSize == kBlockSize);
 constexpr uint64_t kMinBlockCount = 2 * kMiB / kBlockSize;
 constexpr uint64_t kMaxBlockCount = uint64_t{1} << 40;
 // 102 bytes of journal per block index a drive that is full of 4 KiB pieces, and leave space for compaction.
@@ -78,6 +81,9 @@ Buffer encode_superblock(const Superblock& superblock) {
   for (const CommitMark& mark : superblock.commit_marks) {
     for (const uint64_t value : {mark.replica_id, mark.term, mark.index}) commit_marks_writer.write_integer(value, 8);
   }
+  ByteWriter restore_marks_writer(block.get_span().subspan(kRestoreMarksOffset));
+  restore_marks_writer.write_integer(superblock.generation_marks.restore_marks.size(), kRestoreMarksLengthSize);
+  restore_marks_writer.write_bytes(superblock.generation_marks.restore_marks);
   store_block_checksum(block.get_span());
   return block;
 }
@@ -131,11 +137,18 @@ Result<Superblock> decode_superblock(const Buffer& block) {
     superblock.suspect_extents.push_back(extent);
   }
   ByteReader commit_marks_reader(block.get_span().subspan(kCommitMarksOffset));
-  while (superblock.commit_marks.size() < kMaxCommitMarkCount) {
+  while (commit_marks_reader.get_remaining_size() > 0) {
     const CommitMark mark{commit_marks_reader.read_integer(8), commit_marks_reader.read_integer(8),
                           commit_marks_reader.read_integer(8)};
     if (mark.replica_id == 0) break;
     superblock.commit_marks.push_back(mark);
+  }
+  if (std::vector<CommitMark>& marks = superblock.commit_marks; marks.size() > kMaxCommitMarkCount) {
+    marks.erase(marks.begin(), marks.end() - kMaxCommitMarkCount);
+  } else {
+    ByteReader restore_marks_reader(block.get_span().subspan(kRestoreMarksOffset));
+    superblock.generation_marks.restore_marks =
+        restore_marks_reader.read_bytes(restore_marks_reader.read_integer(kRestoreMarksLengthSize));
   }
   if (!is_valid_geometry(superblock.geometry)) {
     return make_error(ErrorCode::kCorruption, "the superblock has an invalid geometry: {} blocks, {} of them journal",

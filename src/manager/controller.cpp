@@ -291,7 +291,7 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
   status.set_feature_level(state_.get_settings().feature_level);
   status.set_min_client_level(state_.get_settings().min_client_level);
   status.set_raw_bytes(topology_.capacity_bytes);
-  status.set_stripe_count(totals.stripes.total);
+  status.set_stripe_count(totals.stripes.total - totals.stripes.released);
   status.set_one_piece_lost_count(totals.stripes.one_piece_lost);
   status.set_two_pieces_lost_count(totals.stripes.two_pieces_lost);
   status.set_unavailable_count(totals.stripes.unavailable);
@@ -381,6 +381,7 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
     }
   }
   *description.mutable_record() = *server.record;
+  description.set_incarnation(server.state.incarnation());
   description.set_is_on_probation(server.state.is_on_probation());
   description.set_is_in_manual_maintenance(server.state.is_in_manual_maintenance());
   const FailureDetector& detector = membership_.get_detector();

@@ -56,8 +56,10 @@ bool is_from_rehearsal(const auto& message) {
   return std::ranges::any_of(message.generations(), &proto::RaftGeneration::is_rehearsal);
 }
 
+// Its index is 0 until the server has been a witness, and in release 0.5.0.
 CommitMark make_fence_mark(const proto::WitnessState& state) {
-  return {.replica_id = ~state.lineage_id(), .term = state.fence().first_term()};
+  return {
+      .replica_id = ~state.lineage_id(), .term = state.fence().first_term(), .index = state.witness_set().version()};
 }
 
 }  // namespace
@@ -148,23 +150,31 @@ void GenerationService::update_witness_state(const proto::WitnessState& state) {
   } else if (!merge_witness_state(state, witness_state_)) {
     return;
   }
-  if (witness_state_.has_fence()) commit_marks_.advance_mark(make_fence_mark(witness_state_));
+  commit_marks_.advance_mark(make_fence_mark(witness_state_));
   is_store_synchronized_ = false;
   scope_.spawn(write_store());
 }
 
-bool GenerationService::restore_fence_from_drives() {
-  const CommitMark own_mark = make_fence_mark(witness_state_);
+bool GenerationService::restore_fence_from_drives(uint64_t lineage_id) {
+  const bool is_empty = witness_state_.lineage_id() == 0;
+  proto::WitnessState state = witness_state_;
+  if (is_empty) state.set_lineage_id(lineage_id);
+  const CommitMark own_mark = make_fence_mark(state);
   const std::optional<CommitMark> drive_mark = commit_marks_.find_loaded_mark(own_mark.replica_id);
   if (!drive_mark) return false;
-  if (drive_mark->term > own_mark.term) {
-    proto::WitnessState state = witness_state_;
-    state.mutable_fence()->set_first_term(drive_mark->term);
+  // Drives that have served a witness have each of its fences.
+  if (is_empty ? drive_mark->index > 0 : drive_mark->term > own_mark.term) {
+    if (drive_mark->term > 0) state.mutable_fence()->set_first_term(drive_mark->term);
     update_witness_state(state);
-  } else if (drive_mark->term < own_mark.term) {
+  } else if (!is_empty) {
     commit_marks_.advance_mark(own_mark);
   }
   return true;
+}
+
+uint64_t GenerationService::find_latest_witness_set_version() const {
+  const CommitMark own_mark = make_fence_mark(witness_state_);
+  return std::max(own_mark.index, commit_marks_.find_loaded_mark(own_mark.replica_id).value_or(own_mark).index);
 }
 
 Task<> GenerationService::write_store() {
@@ -218,7 +228,7 @@ Task<> GenerationService::learn_from_caller(proto::ListGenerations::Request requ
   if (!known_servers_.has_lineage_id() && std::ranges::count(seeds_, request.caller_address()) == 0) {
     if (request.manager_addresses().empty() || std::exchange(is_verifying_caller_, true)) co_return;
     const bool is_registered =
-        co_await is_server_registered(cluster_.get_endpoint(), server_, request.caller_address());
+        co_await is_server_registered(cluster_.get_endpoint(), server_, seeds_, request.caller_address());
     is_verifying_caller_ = false;
     if (!is_registered) co_return;
   }

@@ -42,9 +42,11 @@ class GenerationService {
   // Takes the parts of `state` that are later than its own, or all of it for another lineage, and starts to store them.
   // They are durable once synchronize_store() has succeeded.
   void update_witness_state(const proto::WitnessState& state);
-  // Takes a later fence from the data drives, which keep it if the store is rolled back. Returns false until they have
-  // been read.
-  bool restore_fence_from_drives();
+  // Takes a later fence from the data drives, which keep it if the store is rolled back or lost. In the latter case it
+  // looks for one of `lineage_id`. Returns false until they have been read.
+  bool restore_fence_from_drives(uint64_t lineage_id);
+  // Includes a set of which only the data drives have the version.
+  uint64_t find_latest_witness_set_version() const;
   uint64_t get_durable_witness_set_version() const { return durable_witness_set_version_; }
   // For a message that has its sender's `lineage_id`.
   bool is_from_other_lineage(const auto& message) const {

@@ -39,8 +39,8 @@ PollWitness::Verdict WitnessService::decide_verdict(const PollWitness::Request& 
     return is_admitted ? PollWitness::CONFIRMED : PollWitness::EMPTY;
   }
   if (state.fence().first_term() > request.max_first_term()) return PollWitness::FENCED;
-  return state.witness_set().version() > request.witness_set_version() ? PollWitness::SUPERSEDED
-                                                                       : PollWitness::CONFIRMED;
+  return generations_.find_latest_witness_set_version() > request.witness_set_version() ? PollWitness::SUPERSEDED
+                                                                                        : PollWitness::CONFIRMED;
 }
 
 // A server that cannot write its store still confirms. No recovery counts it as fenced.
@@ -49,7 +49,7 @@ Task<Result<PollWitness::Response>> WitnessService::answer_poll(PollWitness::Req
     co_return make_error(ErrorCode::kInvalidArgument, "server_id is {}, but this is server {}", request.server_id(),
                          server_id_);
   }
-  if (!generations_.restore_fence_from_drives())
+  if (!generations_.restore_fence_from_drives(request.lineage_id()))
     co_return Status(ErrorCode::kUnavailable, "the witness has not yet read its data drives");
   PollWitness::Response response;
   response.set_verdict(decide_verdict(request));

@@ -1,6 +1,7 @@
 #include "admin/clients/client_calls.h"
 
 #include "admin/bootstrap.h"
+#include "admin/recovery/drive_marks.h"
 #include "common/timeouts.h"
 
 namespace dcfs {
@@ -87,6 +88,8 @@ Task<Status> evict_client(ClusterClient& cluster, ClientId id) {
   DCFS_CO_RETURN_IF_ERROR(co_await check_client_exists(cluster, id));
   for (const auto& response : co_await call_all_shards<proto::EvictClient>(cluster, id, kEvictionTimeout))
     DCFS_CO_RETURN_IF_ERROR(response.get_status().add_context("the eviction is incomplete, so repeat the command"));
+  const Status marked = co_await recovery::mark_eviction(cluster, id);
+  DCFS_CO_RETURN_IF_ERROR(marked.add_context("a recovery could undo the eviction, so repeat the command"));
   proto::RecordEviction::Request request;
   request.set_client_id(id);
   const auto response =

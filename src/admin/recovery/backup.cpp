@@ -6,6 +6,8 @@
 
 #include "admin/bootstrap.h"
 #include "admin/recovery/backup_file.h"
+#include "admin/recovery/backup_lineage.h"
+#include "admin/recovery/drive_marks.h"
 #include "admin/recovery/recovery_check.h"
 #include "admin/recovery/remote_export.h"
 #include "cluster/backup_time.h"
@@ -118,6 +120,13 @@ Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId c
   DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, timeouts::kLongCallTimeout));
   if (!status.shards_awaiting_repair().empty())
     co_return Status(ErrorCode::kUnavailable, describe_unfinished_recovery(status.shards_awaiting_repair(0)));
+  DCFS_CO_RETURN_IF_ERROR(co_await cluster.wait_for_map(timeouts::kLongCallTimeout));
+  if (is_foreign_backup(path, cluster_id, cluster.get_map())) {
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "{} was not replaced, because it is a backup of another cluster, `dcfs init` or copy: delete "
+                         "it, or choose another path",
+                         path.string());
+  }
   const auto protect_stripes = [&](const std::vector<RemoteExport>& exports) {
     return call_shards<proto::ProtectBackup>(cluster, exports.size() - 1, [&exports](ShardId shard, auto& request) {
       request.set_backup_log_index(get_log_index(exports, shard));
@@ -140,6 +149,8 @@ Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId c
                          "{} was not replaced, because {}: see `dcfs status`. The new backup is {}", path.string(),
                          unchecked_reason, output_path.string());
   }
+  const Status marked = co_await mark_backup(cluster, exports);
+  DCFS_CO_RETURN_IF_ERROR(marked.add_context("the backup is complete, but no data drive has recorded it"));
   if (!unchecked_reason.empty()) co_return summary;
   // The previous backup was the latest until now.
   const Status released =

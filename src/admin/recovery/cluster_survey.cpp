@@ -147,6 +147,7 @@ Task<Status> ClusterSurvey::refresh() {
   servers_.clear();
   duplicate_servers_.clear();
   silent_addresses_.clear();
+  stopped_addresses_.clear();
   starting_address_.reset();
   version_mismatch_ = {};
   id_conflict_ = {};
@@ -167,6 +168,7 @@ Task<Status> ClusterSurvey::refresh() {
         continue;
       }
       silent_addresses_.push_back(address);
+      if (server.get_code() == ErrorCode::kUnreachable) stopped_addresses_.insert(address);
       if (server.get_code() == ErrorCode::kUnavailable) starting_address_ = address;
       if (server.get_code() == ErrorCode::kUnsupported)
         version_mismatch_ =
@@ -236,6 +238,12 @@ Task<Result<std::set<RaftGroupId>>> ClusterSurvey::find_lost_groups(uint32_t min
                          "{} has not lost its quorum, but its leader keeps changing or cannot be reached from here",
                          describe_raft_group(*undecided_group));
   }
+}
+
+Status ClusterSurvey::check_running_servers_answered() const {
+  if (!starting_address_) return version_mismatch_;
+  return make_error(ErrorCode::kUnavailable, "the server at {} is still starting, so its id is unknown: try again",
+                    *starting_address_);
 }
 
 Task<Result<DriveSurveys>> ClusterSurvey::survey_drives() const {

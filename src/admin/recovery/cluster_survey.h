@@ -40,6 +40,8 @@ class ClusterSurvey {
   // From now on treats the group's replicas below `min_term` as superseded, although no server may know that. Returns
   // true if the last refresh() has found one. The survey must then be refreshed.
   bool supersede_replicas(RaftGroupId raft_group, uint64_t min_term);
+  // Returns an error if the last refresh() has reached a server that is still starting, or runs another release.
+  Status check_running_servers_answered() const;
   Task<Result<DriveSurveys>> survey_drives() const;
   // Returns an error if a running server may have a replica of one of `raft_groups` that the survey does not list. Some
   // servers ask the silent ones for this.
@@ -51,6 +53,8 @@ class ClusterSurvey {
   // Returns null unless the server has answered.
   const Server* find_server(ServerId id) const;
   const std::vector<Address>& get_silent_addresses() const { return silent_addresses_; }
+  // True if the last refresh() has found no process at `address`. Mere silence does not show that.
+  bool is_stopped(const Address& address) const { return stopped_addresses_.contains(address); }
   // Is an error if two processes have answered with one server id. get_servers() has the first.
   const Status& get_id_conflict() const { return id_conflict_; }
   const std::vector<Server>& get_duplicate_servers() const { return duplicate_servers_; }
@@ -90,6 +94,7 @@ class ClusterSurvey {
   std::vector<Server> servers_;
   std::vector<Server> duplicate_servers_;  // Their ids are in `servers_`, with other addresses.
   std::vector<Address> silent_addresses_;
+  std::set<Address> stopped_addresses_;      // They are silent too.
   std::optional<Address> starting_address_;  // Of a server that is still opening its replicas.
   Status version_mismatch_;                  // With a server that runs another release.
   Status id_conflict_;

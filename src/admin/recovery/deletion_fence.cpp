@@ -7,6 +7,21 @@
 #include "common/timeouts.h"
 
 namespace dcfs::recovery {
+namespace {
+
+// A witness that loses its `directory` relies on its data drives, so they store the fence before it counts.
+Task<Result<proto::FenceDeletions::Response>> fence_server(RpcEndpoint& endpoint, proto::ServerRecord server,
+                                                           proto::FenceDeletions::Request request) {
+  DCFS_CO_ASSIGN_OR_RETURN(auto response, co_await endpoint.call<proto::FenceDeletions>(server.address(), request,
+                                                                                        {timeouts::kLongCallTimeout}));
+  proto::StoreFloors::Request floors;
+  floors.set_max_first_term(request.state().fence().first_term());
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await endpoint.call<proto::StoreFloors>(server.data_address(), floors, {timeouts::kLongCallTimeout}));
+  co_return response;
+}
+
+}  // namespace
 
 std::optional<proto::WitnessSet> find_latest_witness_set(const ClusterSurvey& survey, const ClusterMap& map,
                                                          uint64_t lineage_id) {
@@ -32,6 +47,22 @@ Status check_fence_coverage(const proto::WitnessSet& set, const std::set<ServerI
                     fmt::join(list_other_witness_ids(set, fenced_servers), ", "));
 }
 
+Status check_tie_is_won(const proto::WitnessSet& set, const ClusterSurvey& survey, const ClusterMap& map) {
+  std::set<ServerId> other_ids = list_other_witness_ids(set, survey.list_server_ids());
+  if (other_ids.empty() || *other_ids.begin() != *list_witness_ids(set).begin()) return {};
+  std::erase_if(other_ids, [&](ServerId id) {
+    const proto::ServerRecord* server = map.get_servers().find(id);
+    return server != nullptr && survey.is_stopped(server->address());
+  });
+  if (!intersects_every_quorum(set, other_ids)) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "servers {} cannot be fenced, and have half of the failure domains. If they run behind a partition, "
+      "a second recovery could run there. Start more of them, or pass --force to state that they are "
+      "destroyed, or start again only where they reach the other servers",
+      fmt::join(other_ids, ", "));
+}
+
 proto::DeletionFence find_pending_fence(const ClusterSurvey& survey, const ClusterMap& map) {
   const uint64_t resolved_term = std::max(get_last_recovery_term(map), get_witness_set(map).lifted_first_term());
   proto::DeletionFence pending;
@@ -49,10 +80,8 @@ proto::DeletionFence find_pending_fence(const ClusterSurvey& survey, const Clust
 Task<Result<FenceOutcome>> fence_servers(RpcEndpoint& endpoint, const ClusterSurvey& survey,
                                          proto::FenceDeletions::Request request) {
   std::vector<Task<Result<proto::FenceDeletions::Response>>> calls;
-  for (const ClusterSurvey::Server& server : survey.get_servers()) {
-    calls.push_back(
-        endpoint.call<proto::FenceDeletions>(server.server().address(), request, {timeouts::kLongCallTimeout}));
-  }
+  for (const ClusterSurvey::Server& server : survey.get_servers())
+    calls.push_back(fence_server(endpoint, server.server(), request));
   const auto responses = co_await when_all(std::move(calls));
   FenceOutcome outcome{.witness_set = request.state().witness_set()};
   for (size_t index = 0; index < responses.size(); ++index) {

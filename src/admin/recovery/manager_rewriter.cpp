@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "admin/recovery/drive_marks.h"
 #include "cluster/generation.h"
 #include "cluster/racks.h"
+#include "cluster/team_credentials.h"
 #include "manager/membership/mode_rules.h"
 #include "manager/rebuild/task_rules.h"
 
@@ -75,13 +77,20 @@ class ManagerRewriter {
     return FeatureLevel{static_cast<uint32_t>(settings.feature_level)};
   }
 
-  // The source may predate a revocation. The other commands of a recovery need client.pem, so that keeps its state.
+  // The source may predate a revocation, and the surveyed drives may have missed that too.
   void add_credentials() {
-    for (const auto& [id, stored] : sources_.map.get_credentials().get_records()) {
-      proto::CredentialRecord& record = *get_delta().add_credentials() = stored;
-      record.set_epoch(first_epoch_);
-      if (id != 0 && record.state() == proto::CredentialRecord::ACTIVE)
+    const proto::RestoreMarks marks = collect_marks(sources_.drives, sources_.map).credentials;
+    auto records = sources_.map.get_credentials().get_records();
+    if (marks.is_shared_client_revoked()) records[0].set_name(std::string(kSharedClientName));
+    for (auto& [id, record] : records) {
+      if (record.state() != proto::CredentialRecord::REVOKED && is_revoked_after(marks, id, sources_.map.get_epoch())) {
+        record.set_state(proto::CredentialRecord::REVOKED);
+        result_.revoked_names.push_back(record.name());
+      } else if (id != 0 && record.state() == proto::CredentialRecord::ACTIVE) {
         record.set_state(proto::CredentialRecord::SUSPENDED);
+      }
+      record.set_epoch(first_epoch_);
+      *get_delta().add_credentials() = std::move(record);
     }
   }
 

@@ -16,9 +16,10 @@ struct ManagerSources {
 };
 
 struct RewrittenManager {
-  proto::StateChange change;       // From the empty state.
-  uint64_t moved_slot_count = 0;   // Found on another drive than `map` lists.
-  uint64_t found_group_count = 0;  // Unknown to `map`.
+  proto::StateChange change;               // From the empty state.
+  uint64_t moved_slot_count = 0;           // Found on another drive than `map` lists.
+  uint64_t found_group_count = 0;          // Unknown to `map`.
+  std::vector<std::string> revoked_names;  // The credentials whose revocation only the drives show.
 };
 
 // Returns the first state of a new generation of the manager, without the records of Raft groups. Its epochs and group

@@ -20,6 +20,7 @@ Task<Result<std::map<ServerId, Address>>> confirm_moves(RpcEndpoint& endpoint, s
   ClusterSurvey survey(endpoint, addresses);
   DCFS_CO_RETURN_IF_ERROR(co_await survey.refresh());
   DCFS_CO_RETURN_IF_ERROR(survey.get_id_conflict());
+  DCFS_CO_RETURN_IF_ERROR(survey.check_running_servers_answered());
   std::map<ServerId, Address> new_addresses;
   std::set<std::pair<ReplicaId, Address>> listed_members;
   proto::ConfirmMoves::Request request;

@@ -46,6 +46,7 @@ class NamespaceAuditor {
     for (auto& [id, directory] : directories_) choose_link(directory);
     break_cycles();
     detach_from_trash();
+    if (recovered_shards_.contains(kRootShard)) mark_partial_entries();
     for (const auto& [id, directory] : directories_) check_directory(id, directory);
     if (std::ranges::count(is_target_found_, false) > 0) {
       DCFS_CO_RETURN_IF_ERROR(co_await snapshot_.visit_entries(std::bind_front(&NamespaceAuditor::check_entry, this)));
@@ -62,6 +63,7 @@ class NamespaceAuditor {
     const Link* kept_link = nullptr;
     InodeId walk_start = 0;  // Of the first search for a cycle that reached it.
     bool has_left_trash = false;
+    int64_t entry_change_time_ns = 0;
   };
 
   void add_entry(const Link& link, const proto::EntryRecord& entry) {
@@ -80,6 +82,7 @@ class NamespaceAuditor {
       Directory& directory = directories_[id];
       directory.parent = attributes.parent_id();
       directory.volume_id = attributes.volume_id();
+      directory.entry_change_time_ns = std::min(attributes.modification_time_ns(), attributes.change_time_ns());
       if (own_link.directory_id() == directory.parent &&
           std::ranges::count(directory.links, directory.parent, &Link::directory) == 0) {
         directory.own_name = own_link.name();
@@ -143,19 +146,37 @@ class NamespaceAuditor {
     }
   }
 
-  bool is_in_trash(const Directory& start) {
+  // Returns the link of the trash entry that contains `start`, or null.
+  const Link* find_trash_link(const Directory& start) {
     for (const Directory* directory = &start; directory != nullptr; directory = find_parent(*directory)) {
-      if (directory->kept_link != nullptr && directory->kept_link->directory == kTrashInode) return true;
+      if (directory->kept_link != nullptr && directory->kept_link->directory == kTrashInode)
+        return directory->kept_link;
     }
-    return false;
+    return nullptr;
+  }
+
+  // A recovered root shard may have lost the start of a purge whose deletions the other shards keep.
+  void mark_partial_entries() {
+    for (const auto& [id, directory] : directories_) {
+      const Link* link = find_trash_link(directory);
+      if (link == nullptr) continue;
+      proto::EntryRecord& entry = trash_entries_.at(link->name);
+      if (entry.trash().state() != proto::TrashRecord::RETAINED || is_partial(entry.trash()) ||
+          directory.entry_change_time_ns <= entry.trash().deletion_time_ns())
+        continue;
+      const std::string description = fmt::format("trash entry {} ({:?}) is partial: it has changed since its deletion",
+                                                  parse_trash_name(link->name).id, entry.trash().path());
+      set_partial(*entry.mutable_trash(), true);
+      repairs_.push_back({{make_entry_step(kTrashInode, link->name, entry.inode_id(), entry)}, {}, description});
+    }
   }
 
   // A rolled-back link must not return a directory to the trash, where it would expire.
   void detach_from_trash() {
     for (auto& [id, directory] : directories_) {
       const Link* kept = directory.kept_link;
-      directory.has_left_trash =
-          kept != nullptr && kept->directory != directory.parent && is_recovered(*kept) && is_in_trash(directory);
+      directory.has_left_trash = kept != nullptr && kept->directory != directory.parent && is_recovered(*kept) &&
+                                 find_trash_link(directory) != nullptr;
     }
     for (auto& [id, directory] : directories_) {
       if (directory.has_left_trash) directory.kept_link = nullptr;

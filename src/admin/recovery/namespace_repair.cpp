@@ -22,6 +22,7 @@ enum class Caller : uint8_t { kRecovery, kFsck };
 struct Findings {
   std::set<ShardId> unrepaired_shards;
   std::vector<Repair> repairs;
+  bool has_trash_entries = false;
 };
 
 struct LostAndFound {
@@ -42,6 +43,13 @@ Task<Result<typename Method::Response>> call_shard(ClusterClient& cluster, Shard
 Task<Result<Findings>> audit_shards(std::span<const RemoteExport> shards, Caller caller) {
   Findings findings;
   DCFS_CO_ASSIGN_OR_RETURN(findings.unrepaired_shards, co_await list_unrepaired_shards(shards));
+  const std::string prefix = make_trash_prefix();
+  const auto visit_page = [&](proto::StatePage page) -> Task<Status> {
+    findings.has_trash_entries |= !page.pairs().empty();
+    co_return Status();
+  };
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await shards[kRootShard].visit_pages(visit_page, prefix, metadata::make_prefix_end(prefix)));
   if (caller == Caller::kRecovery && (findings.unrepaired_shards.empty() || shards.size() == 1)) co_return findings;
   if (caller == Caller::kFsck && !findings.unrepaired_shards.empty()) {
     co_return Status(ErrorCode::kUnavailable, describe_unfinished_recovery(*findings.unrepaired_shards.begin()));
@@ -196,12 +204,12 @@ Task<Status> apply_round(ClusterClient& cluster, std::vector<Repair> repairs, co
   co_return failure;
 }
 
-// Returns the shards that await the end of their repair.
-Task<Result<std::set<ShardId>>> apply_rounds(ClusterClient& cluster, Caller caller, const Reporter& report) {
+// Returns the findings of the last audit, which has no repairs.
+Task<Result<Findings>> apply_rounds(ClusterClient& cluster, Caller caller, const Reporter& report) {
   Status failure;
   for (int round = 0; round < kMaxRoundCount; ++round) {
     DCFS_CO_ASSIGN_OR_RETURN(Findings findings, co_await audit_cluster(cluster, caller));
-    if (findings.repairs.empty()) co_return std::move(findings.unrepaired_shards);
+    if (findings.repairs.empty()) co_return findings;
     report(fmt::format("Repairing {} differences between the shards:", findings.repairs.size()));
     failure = co_await apply_round(cluster, std::move(findings.repairs), report);
   }
@@ -230,10 +238,11 @@ Task<Status> restart_trash_retention(ClusterClient& cluster, const Reporter& rep
 }  // namespace
 
 Task<Result<bool>> repair_namespace(ClusterClient& cluster, Reporter report) {
-  DCFS_CO_ASSIGN_OR_RETURN(const auto unrepaired_shards, co_await apply_rounds(cluster, Caller::kRecovery, report));
-  if (unrepaired_shards.empty()) co_return false;
-  DCFS_CO_RETURN_IF_ERROR(co_await restart_trash_retention(cluster, report));
-  for (const ShardId shard : unrepaired_shards) {
+  DCFS_CO_ASSIGN_OR_RETURN(const Findings findings, co_await apply_rounds(cluster, Caller::kRecovery, report));
+  if (findings.unrepaired_shards.empty()) co_return false;
+  // Servers before release 0.5.0 lack this method.
+  if (findings.has_trash_entries) DCFS_CO_RETURN_IF_ERROR(co_await restart_trash_retention(cluster, report));
+  for (const ShardId shard : findings.unrepaired_shards) {
     DCFS_CO_RETURN_IF_ERROR(co_await call_shard<proto::EndNamespaceRepair>(cluster, shard, {}));
   }
   co_return true;

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "admin/recovery/remote_export.h"
+#include "cluster/volumes.h"
 #include "metadata/state/schema.h"
 
 namespace dcfs::recovery {
@@ -15,6 +16,9 @@ struct Link {
 
   auto operator<=>(const Link&) const = default;
 };
+
+// Returns the prefix of the keys of the trash entries, which the root's shard has.
+inline std::string make_trash_prefix() { return metadata::make_key(metadata::Table::kEntries, kTrashInode); }
 
 // The entries and inodes in consistent exports of all shards, with every decided transaction finished.
 class NamespaceSnapshot {

@@ -8,19 +8,24 @@
 #include <ranges>
 
 #include "admin/bootstrap.h"
+#include "admin/recovery/backup_lineage.h"
 #include "admin/recovery/copy_check.h"
 #include "admin/recovery/deletion_fence.h"
+#include "admin/recovery/drive_marks.h"
 #include "admin/recovery/group_import.h"
 #include "admin/recovery/lineage_check.h"
 #include "admin/recovery/lineage_choice.h"
 #include "admin/recovery/manager_rewriter.h"
 #include "admin/recovery/move_confirmation.h"
+#include "admin/recovery/namespace_snapshot.h"
 #include "admin/recovery/protection_plan.h"
 #include "admin/recovery/recovery_lock.h"
 #include "admin/recovery/recovery_plan.h"
 #include "admin/recovery/remote_export.h"
 #include "admin/recovery/shard_rewriter.h"
+#include "cluster/client_identity.h"
 #include "cluster/generation.h"
+#include "cluster/trash.h"
 #include "cluster/witness_set.h"
 #include "common/timeouts.h"
 #include "kv/memory_store.h"
@@ -47,21 +52,21 @@ proto::RaftGroupRecord make_record(RaftGroupId id, const auto& members, const Ad
   return record;
 }
 
-struct BackupLineage {
-  std::optional<uint64_t> id;
-  ReplicaLineages replicas;
-};
-
-Result<BackupLineage> read_lineage(const BackupReader* backup) {
-  if (backup == nullptr) return BackupLineage();
-  MemoryStore store;
-  for (BackupReader::Cursor cursor = backup->get_start(kManagerRaftGroup);;) {
-    DCFS_ASSIGN_OR_RETURN(const std::optional<proto::StatePage> page, backup->read_page(kManagerRaftGroup, cursor));
-    if (!page) break;
-    store.add_page(*page);
+// The request names no existing shard, so a server that has the method answers kNotLeader.
+Task<std::optional<ServerId>> find_server_without_retention_restart(RpcEndpoint& endpoint,
+                                                                    const ClusterSurvey& survey) {
+  proto::RestartTrashRetention::Request request;
+  request.mutable_header()->set_shard_id(std::numeric_limits<ShardId>::max());
+  std::vector<Task<Result<proto::RestartTrashRetention::Response>>> calls;
+  for (const ClusterSurvey::Server& server : survey.get_servers()) {
+    calls.push_back(
+        endpoint.call<proto::RestartTrashRetention>(server.server().address(), request, {timeouts::kPeerCallTimeout}));
   }
-  const manager::ManagerState state(store);
-  return BackupLineage{find_lineage_id(state.get_map()), list_shard_lineages(state.get_map())};
+  const auto responses = co_await when_all(std::move(calls));
+  for (size_t index = 0; index < responses.size(); ++index) {
+    if (responses[index].get_code() == ErrorCode::kUnavailable) co_return survey.get_servers()[index].server().id();
+  }
+  co_return std::nullopt;
 }
 
 class Recovery {
@@ -88,11 +93,7 @@ class Recovery {
     for (const auto& [id, group] : lost_groups_) {
       options_.report(fmt::format("Recovering {} {}.", describe_raft_group(id), group.source.description));
     }
-    if (backup_ == nullptr && !lost_groups_.empty()) {
-      options_.report(
-          "A replica can be older than the latest backup. If there is one, `dcfs metadata restore` takes the newer of "
-          "the two.");
-    }
+    if (!lost_groups_.empty()) report_missing_marks();
     if (is_manager_lost()) std::ranges::for_each(protection_.messages, options_.report);
     if (fixes_shard_count()) {
       options_.report(
@@ -118,6 +119,28 @@ class Recovery {
     return make_error(ErrorCode::kAlreadyExists,
                       "the manager and all metadata shards have a quorum, so there is nothing to recover{}",
                       is_garbage_collection_off(survey_.get_map()) ? "; `dcfs fsck` is the next step" : "");
+  }
+
+  void report_missing_marks() const {
+    const auto is_unmarked = [&](const auto& entry) {
+      return entry.first != kManagerRaftGroup &&
+             !marks_.backup_positions.contains(get_shard_of_raft_group(entry.first));
+    };
+    if (backup_ == nullptr && std::ranges::any_of(lost_groups_, is_unmarked)) {
+      options_.report(
+          "A replica can be older than the latest backup, and no drive records one. If there is one, `dcfs metadata "
+          "restore` takes the newer of the two.");
+    }
+    if (backup_ != nullptr && marks_.is_empty) {
+      options_.report(
+          "No drive records the revocations and evictions since the backup. Repeat them, including that of "
+          "shared-client.");
+    } else if (marks_.may_omit_evictions) {
+      options_.report(
+          fmt::format("The drives record only the last {} evictions. Repeat any earlier ones that the "
+                      "recovered state may lack.",
+                      kMaxMarkedEvictionCount));
+    }
   }
 
   // The manager may not know a shard's new replicas yet, so this asks the leader that the survey has found.
@@ -236,11 +259,12 @@ class Recovery {
     } else {
       DCFS_CO_RETURN_IF_ERROR(survey_.get_id_conflict());
     }
+    marks_ = collect_marks(drives_, get_map());
     for (const auto& [id, group] : lost_groups_) {
-      if (id == kManagerRaftGroup || group.source.kind != StateSource::Kind::kSurvivor) continue;
-      if (backup_ == nullptr && !options_.accepts_former_member)
-        DCFS_CO_RETURN_IF_ERROR(check_survivor_is_member(survey_, get_map(), id));
+      if (group.source.kind == StateSource::Kind::kSurvivor && backup_ == nullptr && !options_.accepts_former_member)
+        DCFS_CO_RETURN_IF_ERROR(check_survivor_is_current(id));
     }
+    DCFS_CO_RETURN_IF_ERROR(co_await check_trash_support());
     protection_ = is_manager_lost() ? plan_protection(get_map(), survey_.get_servers(), drives_)
                                     : ProtectionPlan{.settings = get_map().get_settings()};
     for (auto& [id, group] : lost_groups_) {
@@ -250,7 +274,50 @@ class Recovery {
     DCFS_CO_RETURN_IF_ERROR(co_await survey_.check_hidden_replicas(list_lost_ids()));
     witness_set_ = find_latest_witness_set(survey_, get_map(), lineage_.id);
     if (!witness_set_ || options_.is_forced || is_rehearsal()) co_return Status();
-    co_return check_fence_coverage(*witness_set_, survey_.list_server_ids());
+    DCFS_CO_RETURN_IF_ERROR(check_fence_coverage(*witness_set_, survey_.list_server_ids()));
+    co_return check_tie_is_won(*witness_set_, survey_, get_map());
+  }
+
+  Status check_survivor_is_current(RaftGroupId id) const {
+    proto::LogPosition backup_position;
+    if (id != kManagerRaftGroup) {
+      DCFS_RETURN_IF_ERROR(check_survivor_is_member(survey_, get_map(), id));
+      const auto position = marks_.backup_positions.find(get_shard_of_raft_group(id));
+      if (position != marks_.backup_positions.end()) backup_position = position->second;
+    } else if (survey_.get_map().get_epoch() == 0) {
+      // No running server has a map to replace that of the survivor. The drives omit the manager's term.
+      backup_position.set_term(lost_groups_.at(id).source.position.term());
+      backup_position.set_index(marks_.manager_log_index);
+    }
+    return check_survivor_has_backup_position(survey_, id, backup_position);
+  }
+
+  // A server before release 0.5.0 that leads the root's shard could not stop the purges, and so not end the repair.
+  // It supports at most the level that has introduced the trash.
+  Task<Status> check_trash_support() {
+    const RaftGroupId id = get_raft_group_of_shard(kRootShard);
+    if (get_map().get_feature_level().number != features::kVolumes.level ||
+        lost_groups_.size() == size_t{is_manager_lost()})
+      co_return Status();
+    const std::optional<ServerId> server =
+        co_await find_server_without_retention_restart(cluster_.get_endpoint(), survey_);
+    if (!server) co_return Status();
+    bool has_entry = false;
+    const auto visit_page = [&](proto::StatePage page) -> Task<Status> {
+      has_entry |= std::ranges::any_of(
+          page.pairs(), [prefix = make_trash_prefix()](const auto& pair) { return pair.key().starts_with(prefix); });
+      co_return Status();
+    };
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await (lost_groups_.contains(id)
+                      ? read_source(id, visit_page)
+                      : read_survivor(cluster_.get_endpoint(), survey_.list_replicas(id).front().server->address(), id,
+                                      visit_page)));
+    if (!has_entry) co_return Status();
+    co_return make_error(ErrorCode::kUnsupported,
+                         "the trash has entries, and server {} runs a release that could purge them during the "
+                         "recovery. Restart the servers with release 0.5.0 or later",
+                         *server);
   }
 
   bool is_surveyed_lineage(std::optional<uint64_t> id) const {
@@ -562,6 +629,8 @@ class Recovery {
       co_return co_await group.import->add_page(std::move(rewritten));
     }));
     DCFS_CO_ASSIGN_OR_RETURN(proto::StatePage last_page, rewriter.make_last_page());
+    if (protection_.settings.feature_level >= features::kClientIdentities.level)
+      add_evictions(marks_.evicted_client_ids, last_page);
     group.generation = rewriter.get_generation();
     set_lineage(lineage_, group.generation);
     co_return co_await group.import->add_page(std::move(last_page));
@@ -574,6 +643,8 @@ class Recovery {
     DCFS_CO_ASSIGN_OR_RETURN(RewrittenManager rewritten, rewrite_manager_state(sources, first_term_));
     options_.report(fmt::format("The drives of {} servers show {} slots that have moved and {} groups that are new.",
                                 drives_.size(), rewritten.moved_slot_count, rewritten.found_group_count));
+    for (const std::string& name : rewritten.revoked_names)
+      options_.report(fmt::format("Credential {} stays revoked, as the drives show.", name));
     for (const proto::CredentialRecord& credential : rewritten.change.map().credentials()) {
       if (credential.state() != proto::CredentialRecord::SUSPENDED) continue;
       options_.report(fmt::format(
@@ -594,6 +665,7 @@ class Recovery {
         *record.mutable_diverged_server_ids() = known->diverged_server_ids();
       update.put_raft_group(std::move(record));
     }
+    if (is_rehearsal()) update.put_setting(std::string(kRehearsalAddressesKey), list_rehearsal_addresses());
     if (fixes_shard_count()) update.put_setting(kShardCountKey, std::to_string(group_count_ - 1));
     for (const auto& [key, value] : protection_.changed_settings) {
       update.put_setting(key, value);
@@ -604,6 +676,16 @@ class Recovery {
     for (proto::StatePage& page : store.list_pages())
       DCFS_CO_RETURN_IF_ERROR(co_await group.import->add_page(std::move(page)));
     co_return Status();
+  }
+
+  // The operator has stated that the configured machines are not the original's, which holds for the silent ones too
+  // unless the backup has their addresses.
+  std::string list_rehearsal_addresses() const {
+    std::vector<Address> addresses = options_.servers;
+    for (const auto& [id, server] : get_map().get_servers().get_records()) {
+      if (server.mode() != proto::REMOVED) std::erase(addresses, server.address());
+    }
+    return fmt::format("{}", fmt::join(addresses, " "));
   }
 
   // For the manager's first state. The generations of the shards follow in publish_generations().
@@ -698,6 +780,7 @@ class Recovery {
   Status missing_source_;
   std::optional<manager::ManagerState> manager_state_;  // Set if the manager is lost.
   DriveSurveys drives_;
+  SurveyedMarks marks_;
   ProtectionPlan protection_;
   std::optional<proto::WitnessSet> witness_set_;
   uint64_t first_term_ = 0;

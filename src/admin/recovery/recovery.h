@@ -22,7 +22,7 @@ struct RecoveryOptions {
   bool is_dry_run = false;                               // Only reports the plan.
   bool discards_lost_shards = false;   // Bootstraps a shard empty if it has neither a replica nor a backup.
   bool is_forced = false;              // The operator states that the silent servers do not run behind a partition.
-  bool accepts_former_member = false;  // Without a backup, a replica that has left its shard may be the source.
+  bool accepts_former_member = false;  // Without a backup, the source may have left its shard or precede a backup.
   Reporter report;
 };
 

@@ -28,6 +28,10 @@ uint64_t choose_id_floor(uint64_t own_counter, Duration age, uint64_t last_known
   return std::max(last_known_counter, own_counter + std::max<Duration>(age, 0s) / 1s * kIdsPerSecond) + kIdMargin;
 }
 
+void add_evictions(const std::set<uint64_t>& client_ids, proto::StatePage& page) {
+  for (const uint64_t id : client_ids) page.add_pairs()->set_key(metadata::make_key(Table::kEvictedClients, id));
+}
+
 ShardRewriter::ShardRewriter(ShardId shard, uint64_t first_term, uint64_t last_known_counter,
                              std::optional<Duration> backup_age)
     : shard_(shard),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "common/ids.h"
 #include "common/status.h"
@@ -13,6 +14,9 @@ namespace dcfs::recovery {
 // Returns a counter above all that a lost generation can have reached. Its state had `own_counter` at `age` ago, and
 // `last_known_counter` is the highest seen elsewhere.
 uint64_t choose_id_floor(uint64_t own_counter, Duration age, uint64_t last_known_counter);
+
+// Adds the records by which a shard refuses these clients.
+void add_evictions(const std::set<uint64_t>& client_ids, proto::StatePage& page);
 
 // Turns the state of a shard into the first state of a new generation, page by page. It drops the sessions with their
 // leases, locks and stripe id ranges, and moves every counter and version beyond those that the lost states can have

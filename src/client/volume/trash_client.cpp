@@ -62,6 +62,16 @@ Task<Status> TrashClient::start_purge(VolumeId volume_id, std::string id) {
       .get_status();
 }
 
+// The inode of an entry that was restored still has a link.
+Task<Status> TrashClient::ensure_purge(VolumeId volume_id, Entry entry) {
+  const Status status = co_await start_purge(volume_id, entry.id());
+  if (status.get_code() != ErrorCode::kNotFound || entry.inode_id() == 0) co_return status;
+  const Result<proto::Attributes> attributes = co_await file_system_.get_attributes(entry.inode_id());
+  const bool is_purged =
+      attributes.is_ok() ? attributes->link_count() == 0 : attributes.get_code() == ErrorCode::kStaleInode;
+  co_return is_purged ? Status() : status;
+}
+
 Task<Result<std::vector<TrashClient::Entry>>> TrashClient::wait_for_purges(VolumeId volume_id,
                                                                            std::set<std::string> ids,
                                                                            TimePoint deadline) {

@@ -62,6 +62,20 @@ bool restore_members(const ManagerState& state, const UnlistedSlots& slots, prot
   return std::ranges::count(members, 0) == 0;
 }
 
+// Only members serve reads and count toward a rebuild, so a holder takes the slot of a member that is not up. Returns
+// the drive that is to be the former member.
+proto::SlotAssignment replace_absent_member(const ManagerState& state, const proto::SlotAssignment& holder,
+                                            proto::GroupRecord& record, proto::GroupState& group_state) {
+  const auto get_domain = [&](DriveId id) { return get_failure_domain(*state.get_drive(id).server->record); };
+  const int slot = static_cast<int>(holder.slot());
+  const DriveId member = record.drive_ids(slot);
+  const auto is_conflict = [&](DriveId id) { return id != member && get_domain(id) == get_domain(holder.drive_id()); };
+  if (state.get_drive(member).is_up() || std::ranges::any_of(record.drive_ids(), is_conflict)) return holder;
+  record.set_drive_ids(slot, holder.drive_id());
+  group_state.set_complete_epochs(slot, 0);
+  return make_assignment(holder.slot(), member);
+}
+
 // The new version cancels a running task, which does not know the holders. Returns false if it cannot list them all.
 bool adopt_holders(const ManagerState& state, GroupId id, const UnlistedSlots& slots, StateUpdate& update) {
   if (update.has_group(id)) return false;
@@ -75,8 +89,9 @@ bool adopt_holders(const ManagerState& state, GroupId id, const UnlistedSlots& s
   for (const proto::SlotAssignment& holder : slots.holders) {
     if (std::cmp_greater_equal(holder.slot(), record.drive_ids_size())) return false;
     if (is_listed(record, holder)) continue;
-    *record.add_former_members() = holder;
-    add_unlisted_holder(holder, group_state);
+    const proto::SlotAssignment former_member = replace_absent_member(state, holder, record, group_state);
+    *record.add_former_members() = former_member;
+    add_unlisted_holder(former_member, group_state);
   }
   record.set_version(record.version() + 1);
   record.clear_task_destinations();

@@ -273,8 +273,11 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
       server->record->mode() == proto::DRAINING &&
       std::ranges::all_of(server->drives, [&](DriveId drive) { return state_.get_drive(drive).groups.empty(); });
   // Only its drives tell a server that has moved from another machine that was given its id.
+  // A recovered manager may have forgotten those that it gave pieces.
   const auto is_registered = [&](const proto::DriveReport& report) {
-    return find_drive(claimed.id(), report.format_id()).has_value();
+    return find_drive(claimed.id(), report.format_id()).has_value() ||
+           (was_recovered(state_) && report.piece_count() > 0 &&
+            report.lineage_id() == find_lineage_id(state_.get_map()));
   };
   if (has_moved && !is_drained && std::ranges::none_of(heartbeat.drives(), is_registered)) {
     return make_error(ErrorCode::kAlreadyExists,

@@ -42,11 +42,7 @@ Task<> WitnessPoller::remove_witness(ServerId id) {
 Task<> WitnessPoller::exclude_silent_witnesses() {
   while (true) {
     proto::WitnessSet set = get_set();
-    std::set<ServerId> up_ids;
-    for (const auto& [id, server] : state_.get_servers()) {
-      if (server.record->state() == proto::UP) up_ids.insert(id);
-    }
-    if (!exclude_lost_witnesses(state_.get_map(), set, up_ids)) co_return;
+    if (!exclude_lost_witnesses(state_.get_map(), set, list_up_server_ids(state_.get_map()))) co_return;
     co_await commit_set(std::move(set));
   }
 }

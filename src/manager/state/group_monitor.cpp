@@ -94,6 +94,7 @@ void GroupMonitor::observe_usage(DriveId drive, const proto::SlotUsage& usage) {
   for (const proto::StripeClassUsage& entry : usage.classes()) {
     report.slot_mask = entry.slot_mask();
     report.piece_count = entry.piece_count();
+    report.released_piece_count = entry.released_piece_count();
     report.piece_bytes = static_cast<int64_t>(entry.piece_bytes());
     reports.push_back(std::exchange(report, {.drive = drive, .slot = usage.slot()}));
   }
@@ -237,14 +238,17 @@ std::vector<GroupMonitor::StripeClass> GroupMonitor::merge_classes(const proto::
   for (const SlotReport& report : reports) {
     if (!is_member(record, report.slot, report.drive)) continue;
     const bool is_unreachable = (unreachable_slots & get_slot_bit(report.slot)) != 0;
-    const StripeClass entry{report.slot_mask, report.piece_count, report.piece_bytes};
+    const StripeClass entry{report.slot_mask, report.piece_count, report.piece_bytes,
+                            int64_t{report.piece_count} - report.released_piece_count};
     if (is_unreachable && (assessment.is_audited || (entry.slot_mask & ~unreachable_slots) != 0)) continue;
     const auto position = std::ranges::lower_bound(merged, entry.slot_mask, {}, &StripeClass::slot_mask);
     if (position == merged.end() || position->slot_mask != entry.slot_mask) {
       merged.insert(position, entry);
-    } else if (entry.piece_count > position->piece_count) {
-      *position = entry;
+      continue;
     }
+    const int64_t live_count = std::max(position->live_piece_count, entry.live_piece_count);
+    if (entry.piece_count > position->piece_count) *position = entry;
+    position->live_piece_count = live_count;
   }
   return merged;
 }
@@ -255,7 +259,8 @@ void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::v
   StripeCounts& counts = assessment.stripes;
   for (const StripeClass& entry : merge_classes(*group.record, reports, assessment)) {
     counts.total += entry.piece_count;
-    count_stripes(entry.piece_count, count_lost_pieces(entry.slot_mask, assessment), assessment);
+    counts.released += entry.piece_count - entry.live_piece_count;
+    count_stripes(entry.live_piece_count, count_lost_pieces(entry.slot_mask, assessment), assessment);
     assessment.slot_bytes += entry.piece_bytes * std::popcount(entry.slot_mask);
     assessment.slot_piece_count += entry.piece_count * std::popcount(entry.slot_mask);
     const int lost_count = std::popcount(entry.slot_mask & assessment.unreachable_slots);
@@ -305,6 +310,7 @@ int64_t GroupMonitor::sum_reported_bytes(GroupId group, DriveId drive) const {
 void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   if (assessment.width == 0) return;
   totals_.stripes.total += sign * assessment.stripes.total;
+  totals_.stripes.released += sign * assessment.stripes.released;
   totals_.stripes.one_piece_lost += sign * assessment.stripes.one_piece_lost;
   totals_.stripes.two_pieces_lost += sign * assessment.stripes.two_pieces_lost;
   totals_.stripes.unavailable += sign * assessment.stripes.unavailable;

@@ -21,6 +21,7 @@ Health get_health(uint32_t lost_count, uint32_t tolerated_count);
 
 struct StripeCounts {
   int64_t total = 0;
+  int64_t released = 0;  // Their deletion is suspended. They are in none of the counts below.
   int64_t one_piece_lost = 0;
   int64_t two_pieces_lost = 0;  // Or more, if they are still readable.
   int64_t unavailable = 0;
@@ -144,6 +145,7 @@ class GroupMonitor {
     SlotMask slot_mask = 0;
     int64_t piece_count = 0;
     int64_t piece_bytes = 0;
+    int64_t live_piece_count = 0;  // Without the stripes whose deletion is suspended, which need no redundancy.
   };
   // One class of one drive's report of a slot. There are millions, so it is flat and small.
   struct SlotReport {
@@ -151,6 +153,7 @@ class GroupMonitor {
     uint32_t slot = 0;
     SlotMask slot_mask = 0;
     uint32_t piece_count = 0;
+    uint32_t released_piece_count = 0;
     int64_t piece_bytes = 0;
     // Of the whole slot, in its first class.
     uint32_t damaged_piece_count = 0;

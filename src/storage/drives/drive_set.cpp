@@ -5,6 +5,7 @@
 #include "common/timeouts.h"
 #include "proto/recovery.pb.h"
 #include "storage/drives/map_queries.h"
+#include "storage/drives/stored_restore_marks.h"
 
 namespace dcfs::storage {
 namespace {
@@ -105,6 +106,7 @@ void DriveSet::mark_generation(PieceStore& store) const {
     marks.cluster_level = std::max(marks.cluster_level, map.get_feature_level().number);
     marks.min_client_level = std::max<uint32_t>(marks.min_client_level, map.get_settings().min_client_level);
   }
+  add_credential_marks(map, marks);
   store.set_generation_marks(marks);
 }
 
@@ -225,6 +227,7 @@ Task<> DriveSet::check_drive(uint32_t index) {
   if (is_map_current() && find_drive_id(index)) mark_generation(store);
   if (cluster_.get_map().has_feature(features::kCommitMarks))
     store.set_commit_marks(options_.commit_marks->list_marks());
+  state.drive->get_usage().set_recovery_term(get_last_recovery_term(cluster_.get_map()));
   co_await report_later_generation();
   const Status check_status = co_await store.check_device();
   state.failure = store.get_failure();

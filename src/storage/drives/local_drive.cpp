@@ -127,6 +127,14 @@ Task<Status> LocalDrive::delete_pieces(std::vector<PieceKey> keys) {
   co_return co_await commit_mutation(std::make_unique<Mutation>(*this, keys), store_->delete_pieces(keys));
 }
 
+void LocalDrive::release_pieces(std::span<const PieceKey> keys, uint64_t recovery_term) {
+  usage_->set_recovery_term(recovery_term);
+  for (const PieceKey& key : keys) {
+    const std::optional<StripeLayout> layout = store_->find_piece(key);
+    if (layout && !mutation_numbers_.contains(key)) usage_->release_piece(key, *layout);
+  }
+}
+
 Task<Status> LocalDrive::commit_mutation(std::unique_ptr<Mutation> mutation, Task<Status> operation) {
   const Future<Status> outcome;
   scope_.spawn([mutation = std::move(mutation), operation = std::move(operation), outcome]() mutable -> Task<> {

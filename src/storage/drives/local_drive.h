@@ -45,6 +45,8 @@ class LocalDrive {
   Task<Status> write_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin);
   // Deletes the pieces and forgets their damage. Skips those that have a mutation.
   Task<Status> delete_pieces(std::vector<PieceKey> keys);
+  // Reports that no file refers to the pieces any more, until a recovery after `recovery_term`. They stay readable.
+  void release_pieces(std::span<const PieceKey> keys, uint64_t recovery_term);
 
  private:
   class Mutation;

@@ -35,6 +35,7 @@ void SlotUsageTable::remove_piece(const PieceKey& key, const StripeLayout& layou
   StripeClass& stripe_class = position->second;
   stripe_class.piece_bytes -= layout.piece_size;
   stripe_class.digest -= hash_stripe(key.stripe, layout);
+  stripe_class.released_stripes.erase(key.stripe);
   if (--stripe_class.piece_count == 0) classes.erase(position);
   finish_change(key.slot);
 }
@@ -70,6 +71,22 @@ std::vector<StripeId> SlotUsageTable::list_damaged_stripes(SlotKey slot) const {
   const auto position = slots_.find(slot);
   if (position == slots_.end()) return {};
   return {position->second.damaged_stripes.begin(), position->second.damaged_stripes.end()};
+}
+
+void SlotUsageTable::release_piece(const PieceKey& key, const StripeLayout& layout) {
+  const std::lock_guard lock(mutex_);
+  if (slots_.at(key.slot).classes.at(get_slot_mask(key.stripe, layout)).released_stripes.insert(key.stripe).second)
+    add_pending_slot(key.slot, ReportPriority::kUrgent);
+}
+
+void SlotUsageTable::set_recovery_term(uint64_t recovery_term) {
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(recovery_term_, recovery_term) == recovery_term) return;
+  for (auto& [key, slot] : slots_) {
+    for (auto& [mask, stripe_class] : slot.classes) {
+      if (!std::exchange(stripe_class.released_stripes, {}).empty()) mark_changed(key);
+    }
+  }
 }
 
 bool SlotUsageTable::has_damage() const {
@@ -109,6 +126,7 @@ proto::SlotUsage SlotUsageTable::get_usage(SlotKey slot) const {
     class_usage.set_slot_mask(mask);
     class_usage.set_piece_count(stripe_class.piece_count);
     class_usage.set_piece_bytes(stripe_class.piece_bytes);
+    class_usage.set_released_piece_count(stripe_class.released_stripes.size());
   }
   usage.set_damaged_piece_count(position->second.damaged_stripes.size());
   usage.set_client_read_bytes(position->second.client_read_bytes);

@@ -48,6 +48,11 @@ class SlotUsageTable {
   bool is_damaged(const PieceKey& key) const;
   std::vector<StripeId> list_damaged_stripes(SlotKey slot) const;
 
+  // A stored piece is released if its shard has decided to delete it, and the witnesses have yet to confirm that.
+  void release_piece(const PieceKey& key, const StripeLayout& layout);
+  // Forgets the releases if `recovery_term` has changed, because a recovered shard may refer to their stripes.
+  void set_recovery_term(uint64_t recovery_term);
+
   bool has_damage() const;
   bool has_unreported_damage() const;
   // Only for the drive's thread.
@@ -83,6 +88,7 @@ class SlotUsageTable {
     uint64_t piece_count = 0;
     uint64_t piece_bytes = 0;
     uint64_t digest = 0;
+    std::set<StripeId> released_stripes;
   };
 
   struct Slot {
@@ -101,6 +107,7 @@ class SlotUsageTable {
   std::array<std::set<SlotKey>, 3> pending_slots_;  // By ReportPriority. A slot may be in several.
   std::set<SlotKey> watched_slots_;
   SlotKey last_taken_slot_;
+  uint64_t recovery_term_ = 0;
   CorruptionState corruption_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/drives/stored_restore_marks.h"
+
 namespace dcfs::storage {
 namespace {
 
@@ -45,18 +47,24 @@ Task<ThreadSurvey> survey_thread(DriveThread& thread) {
     survey.set_max_id_floor(marks.max_id_floor);
     survey.set_cluster_level(marks.cluster_level);
     survey.set_min_client_level(marks.min_client_level);
+    if (!marks.restore_marks.empty()) *survey.mutable_restore_marks() = parse_restore_marks(marks);
     survey.set_capacity_bytes(state.drive->get_store().get_statistics().capacity_bytes);
     co_await survey_slots(state.drive, survey, result.last_ids);
   }
   co_return result;
 }
 
-Task<Status> store_drive_floors(std::shared_ptr<LocalDrive> drive, proto::StoreFloors::Request request) {
+Task<Status> store_drive_floors(std::shared_ptr<LocalDrive> drive, proto::StoreFloors::Request request,
+                                std::vector<CommitMark> commit_marks) {
   GenerationMarks marks = drive->get_store().get_generation_marks();
   marks.max_first_term = std::max(marks.max_first_term, request.max_first_term());
   marks.max_id_floor = std::max(marks.max_id_floor, request.max_id_floor());
   marks.cluster_level = std::max(marks.cluster_level, request.cluster_level());
   marks.min_client_level = std::max(marks.min_client_level, request.min_client_level());
+  if (request.has_restore_marks()) DCFS_CO_RETURN_IF_ERROR(add_restore_marks(request.restore_marks(), marks));
+  // A server without a map would not store them. The write of `marks` includes them.
+  if (decode_feature_level(marks.cluster_level).has_feature(features::kCommitMarks))
+    drive->get_store().set_commit_marks(std::move(commit_marks));
   drive->get_store().set_generation_marks(marks);
   co_return co_await drive->get_store().wait_for_generation_marks();
 }
@@ -77,7 +85,8 @@ Task<Result<proto::StoreFloors::Response>> DriveSurveyService::store_floors(prot
   const auto store_thread_floors = [request](DriveThread& thread) {
     std::vector<Task<Status>> writes;
     for (const auto& [index, state] : thread.drives.get_states()) {
-      if (state.drive && state.failure.is_ok()) writes.push_back(store_drive_floors(state.drive, request));
+      if (state.drive && state.failure.is_ok())
+        writes.push_back(store_drive_floors(state.drive, request, thread.options.commit_marks->list_marks()));
     }
     return when_all(std::move(writes));
   };

@@ -148,6 +148,9 @@ Task<> GarbageCollector::check_candidates(std::vector<Candidate> candidates) {
       garbage[candidate.drive].push_back(candidate.key);
     } else if (stripe_states[index] != proto::ResolveStripes::REFERENCED) {
       has_undecided_pieces_ = true;
+      if (const auto drive = drives_.find_writable_drive(candidate.drive);
+          drive.is_ok() && stripe_states[index] == proto::ResolveStripes::GARBAGE)
+        (*drive)->release_pieces({&candidate.key, 1}, recovery_term);
       schedule_piece(candidate.drive, candidate.key);
     }
   }

@@ -4,6 +4,8 @@
 #include <functional>
 
 #include "cluster/generation.h"
+#include "cluster/witness_set.h"
+#include "common/timeouts.h"
 
 namespace dcfs::storage {
 namespace {
@@ -173,21 +175,50 @@ Task<Result<proto::VerifyJournal::Response>> verify_journal_on_drive(DriveThread
 }
 
 // It looks in every slot that the map assigns to a drive of this thread. Slots that it does not are being cleaned up.
-Task<Status> delete_from_own_drives(DriveThread& thread, const proto::DeleteStripes::Request& request) {
+Result<std::map<DriveId, std::vector<PieceKey>>> list_own_pieces(DriveThread& thread,
+                                                                 const proto::DeleteStripes::Request& request) {
   const ClusterMap& map = thread.cluster.get_map();
-  DCFS_CO_RETURN_IF_ERROR(co_await thread.drives.confirm_deletion(get_last_recovery_term(map)));
   const std::vector<DriveId> own_ids = thread.drives.list_drive_ids();
   std::map<DriveId, std::vector<PieceKey>> keys_by_drive;
   for (const proto::Stripe& stripe : request.stripes()) {
     if (!is_current_generation(map, get_owner_shard(stripe.id()), request.term())) {
-      co_return make_error(ErrorCode::kStaleVersion, "term {} is not of the generation that owns stripe {}",
-                           request.term(), stripe.id());
+      return make_error(ErrorCode::kStaleVersion, "term {} is not of the generation that owns stripe {}",
+                        request.term(), stripe.id());
     }
     for (const DriveSlot& location : list_assignments(map, stripe.group_id())) {
       if (std::ranges::count(own_ids, location.drive) == 0) continue;
       keys_by_drive[location.drive].push_back({location.slot, stripe.id()});
     }
   }
+  return keys_by_drive;
+}
+
+void release_own_pieces(DriveThread& thread, const proto::DeleteStripes::Request& request) {
+  const auto keys_by_drive = list_own_pieces(thread, request);
+  if (!keys_by_drive.is_ok()) return;
+  for (const auto& [id, keys] : *keys_by_drive) {
+    if (const auto drive = thread.drives.find_readable_drive(id); drive.is_ok())
+      (*drive)->release_pieces(keys, get_last_recovery_term(thread.cluster.get_map()));
+  }
+}
+
+// A confirmation takes its whole timeout while deletions are suspended. So if the map shows no quorum of witnesses, the
+// caller does not wait for it, and goes on to its next stripes.
+Task<Status> confirm_deletion_promptly(DriveThread& thread, const proto::DeleteStripes::Request& request) {
+  const ClusterMap& map = thread.cluster.get_map();
+  Task<Status> confirmation = thread.drives.confirm_deletion(get_last_recovery_term(map));
+  if (has_deletion_quorum_up(map)) co_return co_await confirmation;
+  release_own_pieces(thread, request);
+  co_return (co_await run_with_deadline(std::move(confirmation), get_time() + timeouts::kStallTimeout))
+      .value_or(Status(ErrorCode::kUnavailable, "too few witnesses are up to confirm deletions"));
+}
+
+Task<Status> delete_from_own_drives(DriveThread& thread, const proto::DeleteStripes::Request& request) {
+  if (const Status confirmation = co_await confirm_deletion_promptly(thread, request); !confirmation.is_ok()) {
+    release_own_pieces(thread, request);
+    co_return confirmation;
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(auto keys_by_drive, list_own_pieces(thread, request));
   std::vector<std::shared_ptr<LocalDrive>> drives;
   std::vector<Task<Status>> deletions;
   for (auto& [id, keys] : keys_by_drive) {

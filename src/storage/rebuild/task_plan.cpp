@@ -4,6 +4,7 @@
 #include <bit>
 #include <set>
 
+#include "cluster/witness_set.h"
 #include "storage/pieces/stripe_resolver.h"
 
 namespace dcfs::storage {
@@ -200,6 +201,8 @@ Task<Result<TaskPlan>> plan_task(InventoryClient& inventories, const proto::Grou
 Task<> remove_garbage_jobs(ClusterClient& cluster, TaskPlan& plan) {
   std::vector<StripeId> stripes;
   OpenRanges open_ranges = OpenRanges::kKeep;
+  // A deleted stripe keeps all of its pieces while deletions are suspended.
+  const bool may_be_whole = !has_deletion_quorum_up(cluster.get_map());
   for (const StripeJob& job : plan.jobs) {
     uint32_t slots_without_piece = 0;
     for (size_t index = 0; index < plan.holders.size(); ++index) {
@@ -209,7 +212,7 @@ Task<> remove_garbage_jobs(ClusterClient& cluster, TaskPlan& plan) {
       }
     }
     const int missing_count = std::popcount(slots_without_piece & get_slot_mask(job.stripe, job.layout));
-    if (missing_count > 0) stripes.push_back(job.stripe);
+    if (missing_count > 0 || may_be_whole) stripes.push_back(job.stripe);
     // Closing makes a client write its uncommitted stripes again, so one aborted piece does not justify it.
     if (missing_count >= job.layout.parity_count) open_ranges = OpenRanges::kClose;
   }

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import pytest
 from harness import make_data, run_dcfs, wait_until
-from known_issue import expect_known_failure, mark_known_issue
 from test_metadata_recovery import back_up, erase_stores, list_replica_stores, start_servers
 
 COPY_IDS = range(5)
@@ -176,7 +175,6 @@ def test_blank_machines_ignore_a_cluster_that_calls_them(original, copy, cause):
         copy.run_client_command("metadata restore", "--rehearsal", back_up(original))
 
 
-@mark_known_issue("a blank machine with the id and address of an absent server joins its cluster", is_race=True)
 def test_blank_machines_ignore_a_cluster_with_an_absent_server_at_their_address(original, copy):
     original.kill_servers(0)
     addresses = [get_address(original, 0), *(get_address(copy, index) for index in COPY_IDS[1:])]
@@ -187,6 +185,13 @@ def test_blank_machines_ignore_a_cluster_with_an_absent_server_at_their_address(
     set_seeds(copy.config, addresses[1:])
     start_servers(copy, COPY_IDS)
     time.sleep(CONTACT_DURATION)
-    output = copy.run_client_command("status", "--json", check=False).stdout
-    with expect_known_failure():
-        assert output == ""
+    assert copy.run_client_command("status", "--json", check=False).stdout == ""
+    assert get_state(original, 0) != "up"
+
+
+def test_a_rehearsal_serves_its_clients_although_a_listed_machine_has_missed_the_restore(original, copy):
+    start_servers(copy, COPY_IDS[1:])
+    copy.run_client_command("metadata restore", "--rehearsal", back_up(original))
+    copy.run_client_command("usage", "/")
+    start_servers(copy, COPY_IDS[:1])
+    copy.wait_for_state(0, "up")

@@ -14,7 +14,6 @@ from pathlib import Path
 
 import pytest
 from harness import KIB, MIB, kill_processes, make_data, run_command, run_dcfs, wait_until
-from known_issue import expect_known_failure, mark_known_issue
 
 FILE_SIZES = [*range(4 * KIB, 4 * KIB + 24), 100 * KIB, 8 * MIB, 9 * MIB, 24 * MIB + 1]
 
@@ -507,6 +506,7 @@ def lose_three_servers_without_replicas(prepare_cluster):
 def test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down(prepare_cluster):
     cluster, server_ids = lose_three_servers_without_replicas(prepare_cluster)
     deadline = time.monotonic() + 20
+    wait_until(lambda: cluster.get_status()["stripes"]["two_pieces_lost"] == 0, timeout=20)
 
     def count_spare_pieces(index):
         [stripe] = cluster.locate(f"/file-{index}")
@@ -527,13 +527,6 @@ def test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_dow
     mount = cluster.mount()
     for index, spare_count in enumerate(spare_counts):
         assert spare_count < 0 or (mount / f"file-{index}").read_bytes() == make_data(4 * KIB, index)
-
-
-@mark_known_issue("three silent servers suspend deletions, so the status counts the replaced stripes", is_race=True)
-def test_the_status_counts_no_replaced_stripe_while_three_servers_are_down(prepare_cluster):
-    cluster, _ = lose_three_servers_without_replicas(prepare_cluster)
-    with expect_known_failure():
-        wait_until(lambda: cluster.get_status()["stripes"]["two_pieces_lost"] == 0, timeout=20)
 
 
 def test_flapping_makes_slow_survivors_write_the_data_at_most_once(prepare_cluster):

@@ -1,56 +1,13 @@
 """Known issues of credentials, evictions and quotas."""
 
 import errno
-import json
 import mmap
 import os
-import shutil
 import time
-from pathlib import Path
 
-from harness import MIB, import_package, wait_until
+from harness import MIB, import_package
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import open_descriptor
-from test_metadata_recovery import back_up, start_servers
-
-
-def restore_all_metadata(cluster, backup):
-    servers = cluster.get_servers()
-    server_ids = [server["id"] for server in servers]
-    cluster.kill_servers(*server_ids)
-    for server in servers:
-        shutil.rmtree(Path(server["directory"], "raft"))
-    start_servers(cluster, server_ids)
-    cluster.run_client_command("metadata restore", backup)
-
-
-@mark_known_issue("a restore gives client.pem the state that it had in the backup")
-def test_a_restore_does_not_revive_the_revoked_shared_client(cluster):
-    backup = back_up(cluster)
-    cluster.run_client_command("credential revoke", "shared-client")
-    restore_all_metadata(cluster, backup)
-    result = cluster.run_client_command("usage", "/", check=False)
-    with expect_known_failure():
-        assert result.returncode != 0
-
-
-@mark_known_issue("a restore loses the evictions after the backup", is_race=True)
-def test_a_restore_does_not_undo_an_eviction(cluster):
-    mount = cluster.mount()
-    (mount / "file").write_bytes(b"data")
-
-    def list_clients():
-        return json.loads(cluster.run_client_command("client list", "--json").stdout)["clients"]
-
-    wait_until(list_clients)
-    [client] = list_clients()
-    backup = back_up(cluster)
-    with cluster.pause_mount(mount):
-        cluster.run_client_command("client evict", client["id"])
-        restore_all_metadata(cluster, backup)
-    time.sleep(5)
-    with expect_known_failure():
-        assert not os.path.exists(mount / "file")
 
 
 @mark_known_issue("each load of a page needs a lease for stores while the file is open for writing")

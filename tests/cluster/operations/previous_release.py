@@ -128,6 +128,18 @@ def test_an_upgrade_continues_after_the_loss_of_a_server(cluster):
     cluster.run_client_command("fsck")
 
 
+def test_this_release_restores_a_cluster_that_runs_the_previous_one(cluster):
+    write_checkpoint(mount_previous_release(cluster) / "first", 1)
+    backup = cluster.directory / "backup"
+    cluster.run_client_command("metadata backup", backup)
+    cluster.run_cluster_command("down")
+    for server in cluster.get_servers():
+        shutil.rmtree(Path(server["directory"]) / "raft")
+        run_command(PREVIOUS_DCFS, "cluster", "start", "--dir", cluster.directory, "--server", server["id"])
+    cluster.run_client_command("metadata restore", backup)
+    check_checkpoint(cluster.mount() / "first", 1)
+
+
 def test_a_finalized_cluster_restores_an_earlier_backup_and_refuses_the_previous_release(cluster):
     write_checkpoint(mount_previous_release(cluster) / "first", 1)
     backup = cluster.directory / "backup"

@@ -1,9 +1,10 @@
 """The upgrade commands, with one program. previous_release.py runs them with two releases."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import DCFS
+from harness import DCFS, wait_until
 from training_job import run_training_job
 
 MAX_LEVEL = 5
@@ -56,6 +57,29 @@ def test_a_run_restarts_only_the_servers_of_another_version(prepare_cluster):
     assert result.returncode == 1
     assert "after its restart, expected 9.9" in result.stderr
     assert "server 1" not in result.stderr
+
+
+def test_a_run_fails_if_its_command_restarts_nothing(prepare_cluster):
+    cluster = create_unfinalized_cluster(prepare_cluster)
+    result = cluster.run_client_command("upgrade run", "--all", "--restart-command", "true {id}", check=False)
+    assert result.returncode == 1
+    assert "server 0 has the same process" in result.stderr
+
+
+def test_a_second_run_restarts_nothing(prepare_cluster, tmp_path):
+    cluster = create_unfinalized_cluster(prepare_cluster)
+
+    def run_upgrade(command):
+        return cluster.run_client_command("upgrade run", "--all", "--restart-command", command, check=False)
+
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(run_upgrade, f"cd {tmp_path}; touch first-{{id}}; until test -e end; do sleep 0.1; done; false")
+        try:
+            wait_until((tmp_path / "first-0").exists)
+            result = run_upgrade("false {id}")
+        finally:
+            (tmp_path / "end").touch()
+    assert "another rolling restart" in result.stderr
 
 
 def test_a_run_begins_with_a_server_that_is_down(prepare_cluster):

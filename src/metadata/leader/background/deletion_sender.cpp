@@ -87,13 +87,14 @@ class DeletionSender {
     if (backlog.sender.get_task_count() == 0) backlog.sender.spawn(send_backlog(drive->server_id(), backlog.deletions));
   }
 
+  // After a failure it continues with the next entries, so that a server whose deletions are suspended learns of all.
   Task<> send_backlog(ServerId server_id, std::deque<Deletion>& deletions) {
-    while (!deletions.empty()) {
+    for (size_t offset = 0; !deletions.empty();) {
       if (deletions.size() < kMaxStripesPerRequest) co_await sleep_for(kBatchDelay);
-      const size_t count = std::min(deletions.size(), kMaxStripesPerRequest);
+      const size_t count = std::min(deletions.size() - offset, kMaxStripesPerRequest);
       proto::DeleteStripes::Request request;
       request.set_term(leadership_.term);
-      for (size_t index = 0; index < count; ++index) {
+      for (size_t index = offset; index < offset + count; ++index) {
         proto::Stripe& stripe = *request.add_stripes();
         stripe.set_id(deletions[index].stripe_id);
         stripe.set_group_id(deletions[index].group_id);
@@ -101,8 +102,10 @@ class DeletionSender {
       const auto response = co_await leadership_.data_router.call<proto::DeleteStripes>(server_id, std::move(request),
                                                                                         timeouts::kNoProgressTimeout);
       if (response.is_ok()) {
-        deletions.erase(deletions.begin(), deletions.begin() + static_cast<ptrdiff_t>(count));
+        const auto begin = deletions.begin() + static_cast<ptrdiff_t>(std::exchange(offset, 0));
+        deletions.erase(begin, begin + static_cast<ptrdiff_t>(count));
       } else {
+        offset = count < kMaxStripesPerRequest ? 0 : (offset + count) % deletions.size();
         co_await sleep_for(timeouts::kStallTimeout);
       }
     }

@@ -102,6 +102,9 @@ Response<proto::ListTrash> handle_request(Leadership& leadership, const proto::L
     entry.set_id(std::string(id));
     *entry.mutable_record() = entries.at(*name).stored.trash();
     entry.mutable_record()->mutable_user()->clear_group_ids();
+    entry.set_is_partial(is_partial(entry.record()));
+    set_partial(*entry.mutable_record(), false);
+    entry.set_inode_id(entries.at(*name).stored.inode_id());
     entry.set_expiry_time_ns(trash.get_expiry_time_ns(*name));
   }
   co_return response;

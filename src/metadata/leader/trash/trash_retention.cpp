@@ -1,4 +1,6 @@
 // Keeps the retention clock in the log, and restarts the retention after a recovery.
+#include <sys/stat.h>
+
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/handlers/namespace_plan.h"
 #include "metadata/leader/trash/trash.h"
@@ -60,10 +62,12 @@ Task<Status> stop_purge(Leadership& leadership, const std::string& name, Restart
   const auto volume = leadership.volumes.records.find(leadership.volumes.trash.get_volume_id(name));
   if (volume != leadership.volumes.records.end()) entry.set_volume_name(volume->second.name());
   entry.set_id(std::string(parse_trash_name(name).id));
+  set_partial(*stored.mutable_trash(), false);
   entry.set_path(stored.trash().path());
   entry.set_was_purging(stored.trash().state() == TrashRecord::PURGING);
   if (!entry.was_purging()) co_return Status();
   stored.mutable_trash()->set_state(TrashRecord::RETAINED);
+  set_partial(*stored.mutable_trash(), S_ISDIR(stored.file_type()));
   co_return co_await store_trash_entry(leadership, name, stored, /*is_repair=*/true);
 }
 

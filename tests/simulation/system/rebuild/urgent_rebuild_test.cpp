@@ -17,35 +17,6 @@ class UrgentRebuildTest : public testing::Test, public OperationsFixture {
     write_files(40, kMiB);
   }
 
-  // Returns the server of each piece.
-  std::vector<ServerId> list_piece_servers(const proto::Stripe& stripe) {
-    const ClusterMap& map = cluster.get_administrator().cluster->get_map();
-    const StripeLayout layout = *parse_layout(stripe.layout());
-    const auto& drives = map.get_groups().find(stripe.group_id())->drive_ids();
-    std::vector<ServerId> servers(layout.get_piece_count());
-    for (uint32_t index = 0; index < servers.size(); ++index)
-      servers[index] = map.find_server_of_drive(drives[layout.get_slot(stripe.id(), index)])->id();
-    return servers;
-  }
-
-  // Counts the readable stripes of all files that have no spare piece. While three servers are silent, deletions are
-  // suspended, so the status also counts the stripes that were replaced.
-  size_t count_stripes_without_spare() {
-    const auto is_down = [&](ServerId id) { return !cluster.get_server(id).is_running(); };
-    TestClient client(cluster);
-    const auto page = client.run([](FileSystem& files) { return files.read_directory(kRootInode, ""); });
-    EXPECT_TRUE(page->is_last);
-    size_t stripe_count = 0;
-    for (const auto& entry : page->entries) {
-      const auto extents = client.run([&](FileSystem& files) { return files.list_extents(entry.inode_id()); });
-      stripe_count += std::ranges::count_if(*extents, [&](const proto::Extent& extent) {
-        return std::ranges::count_if(list_piece_servers(extent.stripe()), is_down) ==
-               extent.stripe().layout().parity_count();
-      });
-    }
-    return stripe_count;
-  }
-
   void expect_a_spare_for_every_stripe() {
     const auto has_spares = [](const ClusterStatus::Response& status) {
       return status.servers(14).record().state() == proto::DOWN && status.servers(15).record().state() == proto::DOWN &&
@@ -61,13 +32,12 @@ TEST_F(UrgentRebuildTest, StartsOnceOneOfThreeLostServersReturns) {
   write_files(300, 4 * kKiB);
   for (const ServerId id : {13, 14, 15}) cluster.crash_server(id);
   const TimePoint return_time = cluster.get_simulator().get_time() + 10s;
-  ASSERT_GT(count_stripes_without_spare(), 0);
   const auto has_only_deferred_stripes = [](const ClusterStatus::Response& status) {
     return status.deferred_stripe_count() > 0 && status.deferred_stripe_count() == status.two_pieces_lost_count();
   };
   EXPECT_TRUE(cluster.wait_for_status(has_only_deferred_stripes, 10s));
   run_for(return_time - cluster.get_simulator().get_time());
-  EXPECT_EQ(count_stripes_without_spare(), 0);
+  EXPECT_EQ(get_status().two_pieces_lost_count(), 0);
   cluster.start_server(13);
   expect_a_spare_for_every_stripe();
 }
@@ -94,8 +64,14 @@ class DeferredStripeTest : public UrgentRebuildTest, public testing::WithParamIn
   // Returns the servers of the first stripe in `extents` that has no piece on a server with a replica.
   std::vector<ServerId> find_stripe_servers(const std::vector<proto::Extent>& extents) {
     const auto replica_servers = get_status().replica_servers();
+    const ClusterMap& map = cluster.get_administrator().cluster->get_map();
     for (const proto::Extent& extent : extents) {
-      std::vector<ServerId> servers = list_piece_servers(extent.stripe());
+      const StripeLayout layout = *parse_layout(extent.stripe().layout());
+      const auto& drives = map.get_groups().find(extent.stripe().group_id())->drive_ids();
+      std::vector<ServerId> servers(layout.get_piece_count());
+      for (uint32_t index = 0; index < servers.size(); ++index) {
+        servers[index] = map.find_server_of_drive(drives[layout.get_slot(extent.stripe().id(), index)])->id();
+      }
       if (std::ranges::find_first_of(servers, replica_servers) == servers.end()) return servers;
     }
     return {};
@@ -108,8 +84,8 @@ TEST_P(DeferredStripeTest, ReadableStripesGetASpareAtOnceAndTheOthersReturnWithO
   write_files(300, 4 * kKiB);
   const std::vector<ServerId> down_servers = crash_servers_without_replicas(GetParam());
   ASSERT_TRUE(cluster.wait_for_status([](const auto& status) { return status.deferred_stripe_count() > 0; }, 5s));
-  run_for(15s);
-  EXPECT_EQ(count_stripes_without_spare(), 0);
+  EXPECT_TRUE(cluster.wait_for_status([](const auto& status) { return status.two_pieces_lost_count() == 0; }, 15s))
+      << get_status().two_pieces_lost_count();
   const ClusterStatus::Response status = get_status();
   EXPECT_GT(status.one_piece_lost_count(), 0);
   EXPECT_GT(status.unavailable_count(), 0);
@@ -136,8 +112,8 @@ TEST_P(DeferredStripeTest, AnUnavailableStripeHoldsBackNoOtherOfItsSegment) {
   const auto extents = client.run([&](FileSystem& files) { return files.list_extents(inode); });
   const std::vector<ServerId> down_servers = crash_servers_without_replicas(GetParam(), find_stripe_servers(*extents));
   ASSERT_TRUE(cluster.wait_for_status([](const auto& status) { return status.deferred_stripe_count() > 0; }, 5s));
-  run_for(15s);
-  EXPECT_EQ(count_stripes_without_spare(), 0);
+  EXPECT_TRUE(cluster.wait_for_status([](const auto& status) { return status.two_pieces_lost_count() == 0; }, 15s))
+      << get_status().two_pieces_lost_count();
   EXPECT_GT(get_status().unavailable_count(), list_unreadable_files().size());
 
   for (size_t index = 2; index < down_servers.size(); ++index) cluster.start_server(down_servers[index]);

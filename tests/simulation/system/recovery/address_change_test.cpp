@@ -40,6 +40,20 @@ void move_servers(ClusterWithFiles& cluster, ServerId first_id, uint32_t count) 
   ASSERT_EQ(confirm_moves(cluster).get_message(), "");
 }
 
+TEST(MoveConfirmationTest, IsRefusedWhileAServerIsStarting) {
+  ClusterWithFiles cluster(make_small_stripe_options(1));
+  // A starting server waits for its silent seeds before it serves a survey.
+  cluster.crash_server(0);
+  for (ServerId id = 1; id < cluster.get_server_count(); ++id)
+    cluster.get_simulator().set_address_blocked(cluster.get_server(0).host, cluster.get_server(id).record.address(),
+                                                true);
+  cluster.begin_server_start(0);
+  cluster.get_simulator().run_for(100ms);
+  EXPECT_EQ(confirm_moves(cluster).get_code(), ErrorCode::kUnavailable);
+  cluster.get_simulator().run_for(5s);
+  EXPECT_EQ(confirm_moves(cluster).get_message(), "");
+}
+
 // The parameters are the seed, and how many servers move, starting with the manager's leader.
 class AddressChangeTest : public testing::TestWithParam<std::tuple<uint64_t, uint32_t>> {};
 

@@ -190,6 +190,27 @@ TEST(DeletionFenceTest, ARecoveryOnAMinorityOfTheFailureDomainsRequiresForce) {
   EXPECT_THAT(describe_faults(fixture), Not(HasSubstr("deletions are suspended")));
 }
 
+TEST(DeletionFenceTest, OnlyOneHalfOfAPartitionedClusterRecoversWithoutForce) {
+  SimulatedClusterOptions options = make_options(8);
+  options.settings["metadata.shards"] = "5";
+  RecoveryFixture fixture(options);
+  const std::array halves{list_servers(0, 4), list_servers(4, 8)};
+  fixture.run_for(5s);
+  fixture.set_partition(halves[0], halves[1]);
+  const auto recover_half = [&](size_t index) {
+    SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
+    for (const ServerId id : halves.at(1 - index)) {
+      const SimulatedServer& server = fixture.cluster.get_server(id);
+      for (const Address& address : {server.record.address(), server.record.data_address()})
+        fixture.cluster.get_simulator().set_address_blocked(client.host, address, true);
+    }
+    const recovery::RecoveryOptions recovery_options = fixture.make_options(false, halves.at(index));
+    return fixture.cluster.run(client, [&] { return recovery::recover_metadata(*client.cluster, recovery_options); });
+  };
+  EXPECT_THAT(recover_half(1).get_message(), HasSubstr("a second recovery could run there"));
+  ASSERT_OK(recover_half(0));
+}
+
 TEST(DeletionFenceTest, DeletionsContinueAfterNineConsecutiveLossesAndARecoveryThenNeedsNoForce) {
   RecoveryFixture fixture(make_options(14));
   write_files(fixture);
@@ -242,6 +263,58 @@ TEST(DeletionFenceTest, DeletionsContinueAfterEveryWitnessHasLostItsStore) {
   fixture.run_for(5s);
   fixture.erase_stores(fixture.list_running_servers(), "generations");
   expect_deletions(fixture);
+}
+
+TEST(DeletionFenceTest, DeletionsContinueWithOneDeadServerAndTwoEmptyDirectories) {
+  RecoveryFixture fixture(make_options(14));
+  write_files(fixture);
+  fixture.run_for(5s);
+  fixture.crash_servers({13});
+  fixture.erase_stores({11, 12}, "");
+  expect_deletions(fixture);
+}
+
+// The fenced servers lose their directories at once, before any periodic write to their drives.
+TEST(DeletionFenceTest, AWitnessWithAnEmptyDirectoryKeepsItsFence) {
+  RecoveryFixture fixture(make_options(14));
+  write_files(fixture);
+  fixture.run_for(5s);
+  const std::vector<ServerId> lost_servers = choose_lost_servers(fixture);
+  fixture.crash_servers(lost_servers);
+  std::vector<ServerId> fenced_servers = fixture.list_running_servers();
+  std::optional<Status> status;
+  SimulatedClient& client = fixture.start_recovery(status);
+  // The recovery reports this just after the fence.
+  const auto is_fenced = [&] { return fixture.output.find("The drives of") != std::string::npos; };
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until(is_fenced, 1min));
+  fixture.cluster.crash_client(client);
+  fixture.erase_stores(fenced_servers, "generations");
+  // With every witness present, the answers of all would suffice.
+  fixture.crash_servers({fenced_servers.back()});
+  fixture.start_servers(lost_servers);
+  fixture.run_for(30s);
+  EXPECT_THAT(describe_faults(fixture), testing::ContainsRegex("deletions are suspended.*recover-quorum"));
+}
+
+TEST(DeletionFenceTest, TheStatusCountsNoStripeWhoseDeletionIsSuspended) {
+  RecoveryFixture fixture(make_options(14));
+  write_files(fixture);
+  std::vector<ServerId> lost_servers = list_servers(0, 14);
+  const auto status = fixture.get_status();
+  for (const ServerId id : status.replica_servers()) std::erase(lost_servers, id);
+  lost_servers.resize(3);
+  ASSERT_OK(fixture.back_up());
+  fixture.crash_servers(lost_servers);
+  for (const auto& [path, contents] : Tree(fixture.expected)) fixture.remove_file(path);
+  fixture.run_for(1min);
+  EXPECT_GT(count_pieces(fixture, fixture.list_running_servers()), 0);
+  EXPECT_EQ(fixture.get_status().stripe_count(), 0);
+
+  // The restored shard refers to them again.
+  fixture.erase_replicas(kShardGroup);
+  ASSERT_OK(fixture.restore());
+  fixture.run_for(5s);
+  EXPECT_GE(fixture.get_status().stripe_count(), kFileCount);
 }
 
 TEST(DeletionFenceTest, TheStatusShowsASuspensionUntilDestroyedServersAreRemoved) {

@@ -53,6 +53,77 @@ TEST_F(DriveSurveyTest, TheManagerAdoptsTheSlotsOfServersThatMissedTheRestore) {
   EXPECT_TRUE(run_fsck().is_clean());
 }
 
+TEST_F(DriveSurveyTest, AServerWhoseHardwareAndAddressAreNewerThanTheBackupReturnsAfterTheRestore) {
+  constexpr ServerId kId = 11;
+  ASSERT_TRUE(back_up().is_ok());
+  SimulatedClient& client = cluster.get_administrator();
+  const auto set_mode = [&](proto::ServiceMode mode) {
+    return cluster.run(client, [&] { return set_service_mode(*client.cluster, {kId}, mode); });
+  };
+  ASSERT_TRUE(set_mode(proto::DRAINING).is_ok());
+  ASSERT_TRUE(cluster.run(client, [&] { return wait_until_drained(*client.cluster, {kId}, 5min); }).is_ok());
+  cluster.wipe_server(kId);
+  cluster.change_address(kId);
+  run_for(5s);
+  cluster.start_server(kId);
+  ASSERT_TRUE(cluster.wait_for_server_state(kId, proto::UP));
+  ASSERT_TRUE(set_mode(proto::IN_SERVICE).is_ok());
+  run_for(3min);
+  write_directories("/d", 12);
+  cluster.crash_server(kId);
+  erase_stores(list_running_servers(), "0-");
+  ASSERT_TRUE(restore().is_ok()) << output;
+  run_for(10s);
+  cluster.start_server(kId);
+  run_for(30s);
+  const auto status = get_status();
+  EXPECT_EQ(status.servers(kId).record().state(), proto::UP);
+  EXPECT_EQ(status.servers(kId).record().address(), cluster.get_server(kId).record.address());
+}
+
+TEST_F(DriveSurveyTest, AServerThatHasMissedTheRestoreIsRemovedOnlyAfterFsck) {
+  constexpr ServerId kId = 11;
+  SimulatedClient& client = cluster.get_administrator();
+  const auto set_mode = [&](proto::ServiceMode mode) {
+    return cluster.run(client, [&] { return set_service_mode(*client.cluster, {kId}, mode); });
+  };
+  ASSERT_TRUE(set_mode(proto::DRAINING).is_ok());
+  ASSERT_TRUE(cluster.run(client, [&] { return wait_until_drained(*client.cluster, {kId}, 5min); }).is_ok());
+  ASSERT_TRUE(back_up().is_ok());
+  cluster.crash_server(kId);
+  erase_stores(list_running_servers(), "0-");
+  ASSERT_TRUE(restore().is_ok()) << output;
+  ASSERT_TRUE(cluster.wait_for_server_state(kId, proto::OUT));
+  EXPECT_THAT(set_mode(proto::REMOVED).get_message(), HasSubstr("may have pieces"));
+  run_fsck();
+  EXPECT_EQ(set_mode(proto::REMOVED).get_message(), "");
+}
+
+// The backup lists three servers that no longer exist, and their successors start after the restore.
+TEST(LateSuccessorTest, TheirPiecesAreCollectedAlthoughMoreMembersAreLostThanTheCodeTolerates) {
+  SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/10);
+  options.settings["metadata.shards"] = "1";
+  RecoveryFixture fixture(options);
+  SimulatedCluster& cluster = fixture.cluster;
+  for (int index = 0; index < 5; ++index) fixture.write_file(fmt::format("/{}", index), kMiB);
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  std::vector<ServerId> successors;
+  for (const ServerId id : {7, 8, 9}) {
+    successors.push_back(cluster.add_server());
+    fixture.run_for(5s);
+    cluster.crash_server(id);
+    ASSERT_TRUE(cluster.wait_for_server_state(id, proto::OUT));
+    ASSERT_TRUE(cluster.wait_until_healthy());
+  }
+  fixture.crash_servers(successors);
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  ASSERT_TRUE(fixture.restore().is_ok()) << fixture.output;
+  fixture.start_servers(successors);
+  fixture.run_for(1min);
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+  EXPECT_TRUE(cluster.wait_until_healthy());
+}
+
 TEST(CutOffSurveyTest, TheManagerSurveysALateServerThroughRelays) {
   RecoveryFixture fixture;
   SimulatedCluster& cluster = fixture.cluster;

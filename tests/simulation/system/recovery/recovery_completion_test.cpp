@@ -174,6 +174,21 @@ TEST_F(ForgottenShardTest, FsckKeepsTheEntriesThatLeadToIt) {
   EXPECT_TREE();
 }
 
+TEST_F(ForgottenShardTest, FsckLinksItsInodesIfItWasAbsentInARepair) {
+  ASSERT_NO_FATAL_FAILURE(grow_cluster());
+  const InodeId inode = fixture.resolve_path(directory);
+  const std::vector<ServerId> voters = fixture.list_voters(get_raft_group_of_shard(2));
+  fixture.crash_servers(voters);
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  ASSERT_OK(fixture.restore());
+  fixture.run_for(30s);
+  fixture.start_servers(voters);
+  fixture.run_for(30s);
+  fixture.run_fsck();
+  EXPECT_THAT(fixture.read_tree(),
+              Contains(Pair(fmt::format("/lost+found/inode-{}/empty", to_inode_number(inode)), "")));
+}
+
 TEST_F(ForgottenShardTest, NoEmptyShardReplacesItWhileItsServersAreUnknown) {
   ASSERT_NO_FATAL_FAILURE(grow_cluster());
   fixture.crash_servers({12, 13, 14, 15, 16, 17});

@@ -164,20 +164,55 @@ TEST(RolledBackQuorumTest, AHolderThatReturnsAfterItsReplacementIsKeptAndReporte
   EXPECT_NE(fixture.get_status().health(), proto::GetClusterStatus::HEALTHY);
 }
 
-// A known issue: the manager does not record the positions of a backup.
-TEST(LaggingMemberTest, IsNotTheSourceIfTheLatestBackupIsNewer) {
+// The parameters are the number of shards, and the Raft group that keeps only a lagging member.
+class LaggingMemberTest : public testing::TestWithParam<std::pair<int, RaftGroupId>> {};
+
+INSTANTIATE_TEST_SUITE_P(Groups, LaggingMemberTest,
+                         testing::Values(std::pair(1, kShardGroup), std::pair(1, kManagerRaftGroup),
+                                         std::pair(14, get_raft_group_of_shard(13))));
+
+TEST_P(LaggingMemberTest, IsNotTheSourceIfTheLatestBackupIsNewer) {
+  const auto [shard_count, raft_group] = GetParam();
   SimulatedClusterOptions options = make_options(12);
+  options.settings["metadata.shards"] = std::to_string(shard_count);
   options.settings["rebuild.grace_period"] = "1h";
   RecoveryFixture fixture(options);
-  std::vector<ServerId> voters = fixture.list_voters(kShardGroup);
-  const ServerId lagging_id = voters.back();
-  voters.pop_back();
+  ASSERT_OK(fixture.back_up());
+  const ServerId lagging_id = fixture.list_voters(raft_group).back();
   fixture.crash_servers({lagging_id});
+  fixture.run_for(5s);
+  fixture.make_directory_on("", shard_count - 1);
+  ASSERT_OK(fixture.back_up());
+  fixture.erase_stores(fixture.list_running_servers(), fmt::format("{}-", raft_group));
+  fixture.start_servers({lagging_id});
+  EXPECT_THAT(fixture.recover_quorum().get_message(), HasSubstr("older than the latest backup"));
+  ASSERT_OK(fixture.restore());
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+// The parameter tells whether the operator gives up the backup.
+class LastSurvivorTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Option, LastSurvivorTest, testing::Bool());
+
+// The survivor's own state of the manager still lists it as a member.
+TEST_P(LastSurvivorTest, AFormerMemberOfEveryGroupIsTheSourceOnlyWithTheOption) {
+  RecoveryFixture fixture(make_options(5));
+  fixture.write_file("/old", 100);
+  const Tree old_tree = fixture.expected;
+  fixture.crash_servers({4});
+  fixture.cluster.add_server();
+  fixture.run_for(1min);
   fixture.make_directory("/new");
   ASSERT_OK(fixture.back_up());
-  fixture.erase_stores(voters, fmt::format("{}-", kShardGroup));
-  fixture.start_servers({lagging_id});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(fixture.recover_quorum().is_ok()), "recover_quorum");
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  fixture.start_servers({4});
+  recovery::RecoveryOptions options = fixture.make_options(false, fixture.list_running_servers());
+  ASSERT_THAT(fixture.run_recovery(options).get_message(), HasSubstr("--accept-former-member"));
+  options.accepts_former_member = GetParam();
+  if (!GetParam()) options.backup_path = fixture.backup_path;
+  ASSERT_OK(fixture.run_recovery(options));
+  EXPECT_THAT(list_differences(fixture.read_tree(), GetParam() ? old_tree : fixture.expected), IsEmpty());
 }
 
 // A known issue (L18): only voters keep evidence of a committed entry.
@@ -244,6 +279,20 @@ TEST(UncheckedBackupTest, ReplacesNeitherTheFileNorThePinsOfThePreviousOne) {
   fixture.run_fsck();
   ASSERT_OK(fixture.back_up());
   EXPECT_TRUE(*read_text_file(fixture.backup_path) != *previous_contents);
+}
+
+TEST(ForeignBackupTest, IsNotReplacedByThatOfAnotherInit) {
+  const raft::TemporaryDirectory directory;
+  const std::filesystem::path saved_path = directory.get_path() / "backup";
+  {
+    RecoveryFixture fixture(make_options(5, /*seed=*/2));
+    ASSERT_OK(fixture.back_up());
+    std::filesystem::copy_file(fixture.backup_path, saved_path);
+  }
+  RecoveryFixture fixture(make_options(5));
+  std::filesystem::copy_file(saved_path, fixture.backup_path);
+  EXPECT_THAT(fixture.back_up().get_message(), HasSubstr("was not replaced"));
+  EXPECT_TRUE(*read_text_file(fixture.backup_path) == *read_text_file(saved_path));
 }
 
 TEST(UncheckedBackupTest, ASupersededQuorumDoesNotReplaceTheFile) {

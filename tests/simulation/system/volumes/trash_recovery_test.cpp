@@ -96,8 +96,40 @@ TEST_P(TrashRecoveryTest, ARecoveryStopsThePurgeOfATreeThatItRollsBack) {
   EXPECT_THAT(
       call_trash(&TrashClient::wait_for_purges, volume, std::set{id}, TimePoint::max()).get_status().get_message(),
       HasSubstr("a recovery has stopped the purge"));
+  EXPECT_TRUE(list_entries().at(0).is_partial());
   restore_entry(id, run);
   expect_tree();
+}
+
+TEST_P(TrashRecoveryTest, AnEntryWhosePurgeARecoveryRollsBackIsListedAsPartial) {
+  const std::string tree = make_directory_on("/team", 1);
+  create_files(resolve_path(tree), 1000);
+  add_path(make_tree("/team", 1));
+  const std::string id = add_path(tree);
+  ASSERT_TRUE(back_up().is_ok());
+  const std::vector<ServerId> voters = list_voters(get_raft_group_of_shard(kRootShard));
+  run_for(5s);
+  ASSERT_TRUE(call_trash(&TrashClient::start_purge, volume, id).is_ok());
+  run_for(20ms);
+  erase_stores(voters, fmt::format("{}-", get_raft_group_of_shard(kRootShard)));
+  ASSERT_EQ(restore().get_message(), "");
+  const std::vector<TrashClient::Entry> entries = list_entries();
+  ASSERT_EQ(entries.size(), 2) << output;
+  EXPECT_FALSE(entries[0].is_partial());
+  EXPECT_TRUE(entries[1].is_partial());
+  EXPECT_EQ(entries[1].record().path(), tree);
+}
+
+TEST_P(TrashRecoveryTest, ARepeatedPurgeSucceedsUnlessTheEntryWasRestored) {
+  const std::string tree = make_tree("/team", 1);
+  const std::string id = add_path(tree);
+  const TrashClient::Entry restored = list_entries().at(0);
+  restore_entry(id, tree);
+  EXPECT_EQ(call_trash(&TrashClient::ensure_purge, volume, restored).get_code(), ErrorCode::kNotFound);
+  add_path(tree);
+  const TrashClient::Entry purged = list_entries().at(0);
+  ASSERT_THAT(purge_entry(purged.id()), IsEmpty());
+  EXPECT_EQ(call_trash(&TrashClient::ensure_purge, volume, purged).get_message(), "");
 }
 
 TEST_P(TrashRecoveryTest, AnEntryExpiresOnlyAfterFsckAndAWholeRetentionSinceTheRecovery) {

@@ -1,0 +1,79 @@
+#include "admin/recovery/drive_marks.h"
+
+#include <algorithm>
+
+#include "common/timeouts.h"
+
+namespace dcfs::recovery {
+namespace {
+
+// The servers that are up take the entries of `variants` in turn.
+Task<Status> store_marks(ClusterClient& cluster, std::vector<proto::RestoreMarks> variants) {
+  std::vector<Task<Result<proto::StoreFloors::Response>>> calls;
+  for (const auto& [id, server] : cluster.get_map().get_servers().get_records()) {
+    if (server.state() != proto::UP) continue;
+    proto::StoreFloors::Request request;
+    *request.mutable_restore_marks() = variants[calls.size() % variants.size()];
+    calls.push_back(cluster.get_endpoint().call<proto::StoreFloors>(server.data_address(), std::move(request),
+                                                                    {timeouts::kPeerCallTimeout}));
+  }
+  Status failure(ErrorCode::kUnavailable, "no server is up");
+  for (const auto& response : co_await when_all(std::move(calls))) {
+    if (response.is_ok()) co_return Status();
+    failure = response.get_status();
+  }
+  co_return failure;
+}
+
+}  // namespace
+
+Task<Status> mark_credentials(ClusterClient& cluster, uint64_t map_epoch) {
+  if (!co_await cluster.wait_for_epoch(map_epoch, get_time() + timeouts::kLongCallTimeout))
+    co_return make_error(ErrorCode::kUnavailable, "no server has map epoch {}", map_epoch);
+  co_return co_await store_marks(cluster, {make_credential_marks(cluster.get_map())});
+}
+
+Task<Status> mark_eviction(ClusterClient& cluster, uint64_t client_id) {
+  proto::RestoreMarks marks = make_restore_marks(cluster.get_map());
+  marks.add_evicted_client_ids(client_id);
+  return store_marks(cluster, {std::move(marks)});
+}
+
+Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> exports) {
+  std::vector<proto::RestoreMarks> variants;
+  for (const RemoteExport& source : exports.subspan(1)) {
+    const ShardId shard = get_shard_of_raft_group(source.raft_group);
+    if (shard % kMaxMarkedShardCount == 0) {
+      variants.push_back(make_restore_marks(cluster.get_map()));
+      variants.back().mutable_backup()->set_manager_log_index(exports.front().position.index());
+      variants.back().mutable_backup()->set_first_shard_id(shard);
+    }
+    variants.back().mutable_backup()->add_terms(source.position.term());
+    variants.back().mutable_backup()->add_indexes(source.position.index());
+  }
+  if (variants.empty()) co_return Status();
+  co_return co_await store_marks(cluster, std::move(variants));
+}
+
+SurveyedMarks collect_marks(const DriveSurveys& drives, const ClusterMap& map) {
+  SurveyedMarks surveyed{.credentials = make_restore_marks(map)};
+  for (const auto& [server, survey] : drives) {
+    for (const proto::SurveyDrives::Drive& drive : survey.drives()) {
+      const proto::RestoreMarks& marks = drive.restore_marks();
+      if (!drive.has_restore_marks() || marks.init_id() != surveyed.credentials.init_id()) continue;
+      surveyed.is_empty = false;
+      merge_restore_marks(marks, surveyed.credentials);
+      surveyed.evicted_client_ids.insert(marks.evicted_client_ids().begin(), marks.evicted_client_ids().end());
+      surveyed.may_omit_evictions |= marks.evicted_client_ids_size() >= kMaxMarkedEvictionCount;
+      surveyed.manager_log_index = std::max(surveyed.manager_log_index, marks.backup().manager_log_index());
+      for (ShardId shard = marks.backup().first_shard_id(); const auto position = find_backup_position(marks, shard);
+           ++shard) {
+        proto::LogPosition& latest = surveyed.backup_positions[shard];
+        latest = std::max(latest, *position, is_before);
+      }
+    }
+  }
+  return surveyed;
+}
+
+}  // namespace dcfs::recovery

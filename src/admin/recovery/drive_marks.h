@@ -1,0 +1,30 @@
+#pragma once
+
+#include "admin/recovery/cluster_survey.h"
+#include "admin/recovery/remote_export.h"
+#include "cluster/restore_marks.h"
+
+// Writes and reads the RestoreMarks of a whole cluster's data drives.
+namespace dcfs::recovery {
+
+// Each returns once the drives of the servers that answer have stored the marks, or an error if none answers.
+// The first stores the credentials as of `map_epoch`, which the servers would otherwise do up to a second later.
+Task<Status> mark_credentials(ClusterClient& cluster, uint64_t map_epoch);
+Task<Status> mark_eviction(ClusterClient& cluster, uint64_t client_id);
+// `exports` has the manager and each shard.
+Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> exports);
+
+// What all surveyed drives of one `dcfs init` show together.
+struct SurveyedMarks {
+  bool is_empty = true;
+  proto::RestoreMarks credentials;
+  std::set<uint64_t> evicted_client_ids;
+  bool may_omit_evictions = false;
+  // Both are of the latest backup.
+  uint64_t manager_log_index = 0;
+  std::map<ShardId, proto::LogPosition> backup_positions;
+};
+
+SurveyedMarks collect_marks(const DriveSurveys& drives, const ClusterMap& map);
+
+}  // namespace dcfs::recovery

@@ -1,0 +1,104 @@
+#include "cluster/restore_marks.h"
+
+#include <algorithm>
+#include <array>
+
+#include "cluster/lineage.h"
+#include "common/hash.h"
+
+namespace dcfs {
+namespace {
+
+constexpr size_t kFilterSize = 160;
+constexpr size_t kFilterHashCount = 4;
+
+struct FilterBit {
+  size_t byte_index = 0;
+  char mask = 0;
+};
+
+std::array<FilterBit, kFilterHashCount> list_filter_bits(uint64_t credential_id) {
+  std::array<FilterBit, kFilterHashCount> bits;
+  uint64_t hash = credential_id;
+  for (FilterBit& bit : bits) {
+    hash = mix_bits(hash + 1);
+    bit = {hash / CHAR_BIT % kFilterSize, static_cast<char>(1 << hash % CHAR_BIT)};
+  }
+  return bits;
+}
+
+void add_credential(const proto::CredentialRecord& credential, proto::RestoreMarks& marks) {
+  const bool is_revoked = credential.state() == proto::CredentialRecord::REVOKED;
+  marks.set_credential_epoch(std::max(marks.credential_epoch(), credential.epoch()));
+  if (credential.id() == 0) {
+    marks.set_shared_client_epoch(credential.epoch());
+    marks.set_is_shared_client_revoked(is_revoked);
+  } else if (is_revoked) {
+    std::string& filter = *marks.mutable_revoked_key_filter();
+    filter.resize(kFilterSize);
+    for (const auto [byte_index, mask] : list_filter_bits(credential.id())) filter[byte_index] |= mask;
+  }
+}
+
+void merge_credentials(const proto::RestoreMarks& update, proto::RestoreMarks& marks) {
+  marks.set_credential_epoch(std::max(marks.credential_epoch(), update.credential_epoch()));
+  if (update.shared_client_epoch() > marks.shared_client_epoch()) {
+    marks.set_shared_client_epoch(update.shared_client_epoch());
+    marks.set_is_shared_client_revoked(update.is_shared_client_revoked());
+  }
+  if (update.revoked_key_filter().size() != kFilterSize) return;
+  std::string& filter = *marks.mutable_revoked_key_filter();
+  filter.resize(kFilterSize);
+  std::ranges::transform(filter, update.revoked_key_filter(), filter.begin(), std::bit_or<char>());
+}
+
+}  // namespace
+
+proto::RestoreMarks make_restore_marks(const ClusterMap& map) {
+  proto::RestoreMarks marks;
+  marks.set_init_id(get_init_id(find_lineage_id(map).value_or(0)));
+  return marks;
+}
+
+proto::RestoreMarks make_credential_marks(const ClusterMap& map, uint64_t since_epoch) {
+  proto::RestoreMarks marks = make_restore_marks(map);
+  map.get_credentials().visit_changes(since_epoch, [&](const proto::CredentialRecord& credential) {
+    add_credential(credential, marks);
+    return true;
+  });
+  return marks;
+}
+
+void merge_restore_marks(const proto::RestoreMarks& update, proto::RestoreMarks& marks) {
+  if (update.init_id() != marks.init_id()) marks.Clear();
+  marks.set_init_id(update.init_id());
+  merge_credentials(update, marks);
+  auto& client_ids = *marks.mutable_evicted_client_ids();
+  for (const uint64_t id : update.evicted_client_ids()) {
+    if (std::ranges::count(client_ids, id) > 0) continue;
+    if (client_ids.size() >= kMaxMarkedEvictionCount) client_ids.erase(client_ids.begin());
+    client_ids.Add(id);
+  }
+  if (update.has_backup() && update.backup().manager_log_index() >= marks.backup().manager_log_index())
+    *marks.mutable_backup() = update.backup();
+}
+
+bool is_revoked_after(const proto::RestoreMarks& marks, uint64_t credential_id, uint64_t map_epoch) {
+  if (credential_id == 0) return marks.is_shared_client_revoked() && marks.shared_client_epoch() > map_epoch;
+  const std::string& filter = marks.revoked_key_filter();
+  return marks.credential_epoch() > map_epoch && filter.size() == kFilterSize &&
+         std::ranges::all_of(list_filter_bits(credential_id),
+                             [&](FilterBit bit) { return (filter[bit.byte_index] & bit.mask) != 0; });
+}
+
+std::optional<proto::LogPosition> find_backup_position(const proto::RestoreMarks& marks, ShardId shard) {
+  const proto::RestoreMarks::Backup& backup = marks.backup();
+  const int index = static_cast<int>(shard) - static_cast<int>(backup.first_shard_id());
+  if (index < 0 || index >= std::min(backup.terms_size(), backup.indexes_size())) return std::nullopt;
+  proto::LogPosition position;
+  position.set_term(backup.terms(index));
+  position.set_index(backup.indexes(index));
+  return position;
+}
+
+}  // namespace dcfs
