@@ -138,7 +138,11 @@ Duration ShardSession::get_remaining_call_time(Timeout timeout) const {
 }
 
 Status ShardSession::check_reachable(TimePoint start) const {
-  if (get_remaining_time({start, kOperationTimeout}, last_answer_time_) > 0s) return {};
+  // As in wait_for_renewal(), but a call that was waiting already when another timed out keeps its own timeout.
+  const Timeout timeout = start >= context_.last_timeout_time && follows_timeout(start)
+                              ? Timeout{start, timeouts::kFailoverTime, /*is_extensible=*/false}
+                              : Timeout{start, kOperationTimeout};
+  if (get_remaining_time(timeout, last_answer_time_) > 0s) return {};
   return make_unreachable_error(last_error_);
 }
 

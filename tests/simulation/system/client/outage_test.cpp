@@ -77,6 +77,31 @@ TEST_P(OutageTest, AnUnlimitedTimeoutOutlastsAPowerCutOfTenMinutes) {
   cluster.expect_readable_files();
 }
 
+// Before a truncation, the kernel asks for the file's capabilities and ignores the error.
+TEST_P(OutageTest, ATruncationWithBufferedWritesSharesItsTimeoutWithThePrecedingRequest) {
+  TestClient& client = clients.emplace_back(cluster);
+  const CreatedFile file = client.create("file");
+  ASSERT_TRUE(client.write(file.handle, 0, "data").is_ok());
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.crash_server(id);
+  cluster.run_for(4s);
+  start_call(client, "truncate", [inode = file.attributes.inode_id()](FileSystem& files) -> Task<Status> {
+    EXPECT_EQ((co_await files.get_extended_attribute(inode, "security.capability")).get_code(), ErrorCode::kIoError);
+    proto::SetAttributes::Request changes;
+    changes.set_inode_id(inode);
+    changes.set_size(1);
+    co_return (co_await files.set_attributes(changes)).get_status();
+  });
+  expect_results(EIO, 30s);
+
+  // A later call has a timeout of its own.
+  results.clear();
+  cluster.run_for(1s);
+  start_call(client, "sync", [handle = file.handle](FileSystem& files) { return files.sync(handle); });
+  cluster.run_for(10s);
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.begin_server_start(id);
+  expect_results(0, 15s);
+}
+
 TEST_P(OutageTest, CallsFailShortlyBeforeALimitedTimeout) {
   start_calls_and_cut_power("2m");
   cluster.run_for(105s);
