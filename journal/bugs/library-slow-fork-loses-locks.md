@@ -24,4 +24,4 @@ two forks of 11 s, because its commit did not fit between them. A `fork` now wai
 the writes of other threads are synchronous until it ends, so its duration no longer matters for data. The shard logs the pause, and a new leader honors it. An announcement
 waits for an election while servers answer. That costs a `fork` the commit and two log entries on each shard where it has locks or writers. Five tests of `AnnouncedPauseTest` failed before.
 
-**Not fixable:** locks in a `fork` of over 17 s. The process cannot send, so the shard cannot tell it from a crashed host, whose locks must end. Any limit has this case. The holder gets `EIO`.
+**Not fixable:** locks in a `fork` of over 17 s. The process cannot send, so the shard cannot tell it from a crashed host, whose locks must end. Any limit has this case. The holder gets `EIO`. Expected failure: `AnnouncedPauseTest.ItKeepsItsLocksFor22Seconds`.
