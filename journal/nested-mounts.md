@@ -80,6 +80,6 @@ From the sources of 6.1 and 6.12. A non-author (a model) has confirmed the calle
 - FUSE reports a mount point in one place: `fuse_reverse_inval_entry` gives `EBUSY` for `FUSE_NOTIFY_DELETE`. It has called `d_invalidate` before, which unmounts.
 
 The mount therefore cannot give an error for hidden mounts alone. It could treat every cached entry as a mount point, but then the old name of each file that another client renames would give `ENOMEM`
-until the kernel evicts it. That was not built.
+until the kernel evicts it. It does so [for directories while it finds a hidden copy of itself](bugs/rename-unmounts-hidden-file-system.md).
 
 Tests: `tests/cluster/mount/test_nested_mounts.py`.

@@ -58,6 +58,8 @@ int reject_lookup(const NestedMounts::Location& location) {
 
 Task<> NestedMounts::prepare_walk(NodeId directory, pid_t thread) {
   pending_moves_.erase(thread);
+  if (user_threads_.size() >= kMaxThreadCount) user_threads_.clear();
+  user_threads_.insert(thread);
   if (table_watcher_.take_change()) {
     const MountPointPaths paths = co_await list_on_thread(notifier_, list_own_mount_points, mount_point_.get_device());
     if (std::exchange(own_mount_points_, paths) != paths) co_await refresh_entries();
@@ -83,6 +85,9 @@ Task<int> NestedMounts::check_lookup(Location location, Result<InodeId> found, p
   bool may_move_entry = cached_node != found_node && nodes_.contains(found_node);
   if (!may_move_entry && cached_node != found_node && cached_node != 0)
     may_move_entry = !co_await is_removed(cached_node, found);
+  for (const NodeId node : {cached_node, found_node}) {
+    if (may_move_entry && nodes_.find_location(node) && !paths_.contains(node)) unchecked_nodes_.insert(node);
+  }
   // No event reports the mounts in other namespaces.
   if (may_move_entry || is_other_inode(entries_) || pending_moves_.size() >= kMaxThreadCount)
     co_await refresh_entries();
@@ -157,6 +162,35 @@ void NestedMounts::update_restart_record() {
   file_system_.get_restart_log().put({client::RestartRecord::kProtectedEntries, {}}, logged_entries);
 }
 
+Task<MountPointPaths> NestedMounts::list_assumed_mount_points() {
+  if (std::set<NodeId> nodes = std::exchange(unchecked_nodes_, {}); !nodes.empty()) {
+    const auto is_hidden = std::make_shared<bool>(false);
+    const auto threads = std::make_shared<std::unordered_set<pid_t>>(std::exchange(user_threads_, {}));
+    co_await notifier_.run_function([is_hidden, threads, mount_point = mount_point_] {
+      std::set<uint32_t> process_ids;
+      std::erase_if(*threads, [&](pid_t thread) { return *process_ids.insert(get_process_id(thread)).first == 0; });
+      process_ids.erase(::getpid());
+      // After a lazy unmount, every mount is hidden and has lost its nested mounts.
+      *is_hidden = mount_point.leads_to_mount() && has_hidden_mount(mount_point.get_device(), process_ids);
+    });
+    user_threads_.merge(*threads);
+    assumed_mount_points_.merge(nodes);
+    if (!*is_hidden) assumed_mount_points_.clear();
+  }
+  std::erase_if(assumed_mount_points_, [this](NodeId node) { return !nodes_.contains(node); });
+  MountPointPaths paths;
+  for (NodeId node : assumed_mount_points_) {
+    std::filesystem::path path;
+    for (auto location = nodes_.find_location(node); location && path.native().size() < kMaxPathLength;
+         location = nodes_.find_location(node)) {
+      path = path.empty() ? std::filesystem::path(location->name) : location->name / path;
+      node = location->parent;
+    }
+    if (node == kRootNode) paths.insert(path);
+  }
+  co_return paths;
+}
+
 Task<> NestedMounts::refresh_entries() {
   const uint64_t earlier_refresh_count = started_refresh_count_;
   const Semaphore::Permit lock = co_await refresh_mutex_.acquire();
@@ -166,7 +200,8 @@ Task<> NestedMounts::refresh_entries() {
                 [](const auto& move) { return move.second.has_reply && has_applied_reply(move.first); });
   const std::map<pid_t, PendingMove> earlier_moves = pending_moves_;
   unconfirmed_entries_.clear();
-  const MountPointPaths paths = co_await list_on_thread(notifier_, list_all_mount_points, mount_point_.get_device());
+  MountPointPaths paths = co_await list_assumed_mount_points();
+  paths.merge(co_await list_on_thread(notifier_, list_all_mount_points, mount_point_.get_device()));
   const Entries previous_entries = std::exchange(entries_, {});
   paths_.clear();
   covered_files_.clear();

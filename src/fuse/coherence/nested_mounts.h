@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <unordered_set>
 
 #include "client/file_system.h"
 #include "fuse/coherence/directory_nodes.h"
@@ -72,6 +73,8 @@ class NestedMounts {
 
   // Reads the protected entries from the mount tables of all namespaces.
   Task<> refresh_entries();
+  // Returns the paths of the moved directories that count as mount points, because a mount table is hidden.
+  Task<MountPointPaths> list_assumed_mount_points();
   Task<> recover_entries();
   void update_restart_record();
   // True if the reply `found` would unmount a file system from a file that may still exist.
@@ -104,6 +107,10 @@ class NestedMounts {
   std::set<pid_t> current_threads_;
   std::map<pid_t, PendingMove> pending_moves_;
   Entries unconfirmed_entries_;  // The running refresh can miss the moves to these locations, so they stay protected.
+  std::set<NodeId> unchecked_nodes_;  // A lookup may move or drop their entries after the next refresh.
+  std::set<NodeId> assumed_mount_points_;
+  // They have used a directory. Searching all descriptors of the host would make each such lookup ten times slower.
+  std::unordered_set<pid_t> user_threads_;
   Semaphore refresh_mutex_{1};
   uint64_t started_refresh_count_ = 0;
   uint64_t last_finished_refresh_ = 0;

@@ -34,7 +34,8 @@ std::optional<uint64_t> read_start_offset(uint64_t thread_id, int descriptor, ui
   return get_call_offset(thread_id, call, inode);
 }
 
-std::optional<SplicePosition> find_position(const Transfer& transfer, dev_t device) {
+std::optional<SplicePosition> find_position(const Transfer& transfer, std::optional<Range> declined_copy,
+                                            dev_t device) {
   const uint64_t thread_id = transfer.thread_id;
   const Result<SystemCall> call = get_system_call(thread_id);
   if (!call.is_ok() || !call->is_splice() || call->is_32_bit || call->number == SYS_splice) return std::nullopt;
@@ -54,8 +55,11 @@ std::optional<SplicePosition> find_position(const Transfer& transfer, dev_t devi
   const auto source_start = read_start_offset(thread_id, descriptor.number, source_address, inode);
   const auto target_start = read_start_offset(thread_id, static_cast<int>(target), target_address, transfer.inode);
   if (!source_start || !target_start || *target_start > transfer.offset) return std::nullopt;
+  // A copy from another mount has sent no request.
+  if (!is_sendfile && !(is_on_mount && declined_copy && declined_copy->begin == target_start)) return std::nullopt;
+  const uint64_t max_length = is_sendfile || !declined_copy ? length : declined_copy->get_length();
   // The kernel shortens a call to MAX_RW_COUNT and to the file size limit.
-  const uint64_t end = std::min(*target_start + std::min<uint64_t>(length, align_down(INT_MAX, getpagesize())),
+  const uint64_t end = std::min(*target_start + std::min<uint64_t>(max_length, align_down(INT_MAX, getpagesize())),
                                 get_file_size_limit(thread_id).value_or(UINT64_MAX));
   if (end < transfer.get_end()) return std::nullopt;
   return SplicePosition{.source = descriptor,
@@ -92,9 +96,10 @@ Task<Buffer> read_source(FileSystem& file_system, MountState& state, SplicePosit
 }  // namespace
 
 Task<std::optional<Buffer>> read_next_spliced_bytes(FileSystem& file_system, MountState& state, Transfer transfer,
-                                                    Buffer payload, Semaphore& workers) {
-  const std::optional<SplicePosition> position =
-      co_await run_on_worker(workers, [transfer, device = state.device] { return find_position(transfer, device); });
+                                                    Buffer payload, std::optional<Range> declined_copy,
+                                                    Semaphore& workers) {
+  const std::optional<SplicePosition> position = co_await run_on_worker(
+      workers, [=, device = state.device] { return find_position(transfer, declined_copy, device); });
   if (!position) co_return std::nullopt;
   const uint64_t offset = position->source_offset;
   if (position->remaining_length == 0) co_return Buffer();

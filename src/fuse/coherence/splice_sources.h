@@ -11,7 +11,10 @@ namespace dcfs::fuse {
 //
 // Returns the bytes that the call writes between the end of `transfer` and the end of that block. They are empty if
 // `transfer` is its last request. Returns nothing for any other call, and if they are unknown.
+// `declined_copy` is the target range of the thread's last COPY_FILE_RANGE, which the kernel has cut at the size of the
+// source.
 Task<std::optional<Buffer>> read_next_spliced_bytes(FileSystem& file_system, MountState& state, Transfer transfer,
-                                                    Buffer payload, Semaphore& workers);
+                                                    Buffer payload, std::optional<Range> declined_copy,
+                                                    Semaphore& workers);
 
 }  // namespace dcfs::fuse

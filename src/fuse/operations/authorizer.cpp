@@ -101,15 +101,13 @@ Task<Status> Authorizer::check_permission_call(const proto::Attributes& inode, S
   const pid_t thread_id = request_.get_caller().pid;
   const std::optional<SystemCall> system_call = co_await wait_for_system_call(thread_id, workers);
   const std::optional<PermissionCall> call = system_call ? parse_permission_call(*system_call) : std::nullopt;
-  const Status status = call ? identity.check_access(inode, call->access) : Status();
-  if (!call || status.is_ok()) co_return {};
+  if (!call || identity.check_access(inode, call->access | (S_ISDIR(inode.mode()) ? X_OK : 0)).is_ok()) co_return {};
   // The request can also be for a directory on the path, or come from an overlay.
-  const auto is_target = std::make_shared<bool>(false);
-  co_await state_.notifier.run_function(
-      [is_target, thread_id, call = *call, device = state_.device, inode_id = inode.inode_id()] {
-        *is_target = find_target_inode(thread_id, call, device) == inode_id;
-      });
-  co_return *is_target ? status : Status();
+  const auto access = std::make_shared<int>(0);
+  co_await state_.notifier.run_function([access, thread_id, call = *call, device = state_.device, inode] {
+    *access = find_required_access(thread_id, call, device, inode);
+  });
+  co_return identity.check_access(inode, *access);
 }
 
 Task<Status> Authorizer::check_link_source(NodeId node) {

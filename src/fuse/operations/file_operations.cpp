@@ -308,11 +308,16 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
   }
   if (!is_append && call.may_continue && !call.will_continue && state_.split_io_tracker.is_latest(in_flight_request)) {
     const auto pending_request = state_.split_io_tracker.record_pending_request(transfer.inode, transfer.thread_id);
+    const std::map<uint64_t, Range>& copies = open_files_.at(handle).declined_copies;
+    const auto copy = copies.contains(transfer.thread_id) ? std::optional(copies.at(transfer.thread_id)) : std::nullopt;
     if (const std::optional<Buffer> next_bytes =
-            co_await read_next_spliced_bytes(file_system_, state_, transfer, payload.data, inspection_workers_)) {
+            co_await read_next_spliced_bytes(file_system_, state_, transfer, payload.data, copy, inspection_workers_)) {
       call.may_continue = call.has_max_length = !next_bytes->empty();
       in_flight_request.set_next_bytes_reader(
-          [bytes = *next_bytes](uint64_t) -> Task<Result<Buffer>> { co_return bytes; });
+          [bytes = *next_bytes, thread_id = transfer.thread_id](uint64_t) -> Task<Result<Buffer>> {
+            // Only a signal wakes the thread before the reply, and that ends the call after this request.
+            co_return get_thread_status(thread_id).state == ThreadStatus::State::kSleeping ? bytes : Buffer();
+          });
     }
   }
   if (call.will_continue)
@@ -383,6 +388,8 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
   // After the reply, the kernel discards each page that the copy overlaps, even a dirty one.
   if (file_system_.may_get_stores(target_inode) ||
       !should_copy_in_client(copy, state_.sizes.get_size(target_inode).value_or(0))) {
+    open_files_.at(target.fh).declined_copies[request.get_caller().pid] = {copy.target_offset,
+                                                                           copy.target_offset + length};
     co_return Status(ErrorCode::kUnsupported, "the kernel copies this range itself");
   }
   const auto running_copy = state_.sizes.get_page_discards().begin_copy(target_inode, request.get_caller().pid);

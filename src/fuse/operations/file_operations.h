@@ -49,6 +49,7 @@ class FileOperations {
     uint64_t failed_append_count = 0;
     Status last_append_error;
     AsynchronousAppends asynchronous_appends;
+    std::map<uint64_t, Range> declined_copies;  // By thread id, the target range of its last one.
     std::shared_ptr<void> writer_registration;
     std::shared_ptr<void> handle_registration;
     TaskScope flushes;

@@ -16,6 +16,8 @@
 namespace dcfs::fuse {
 namespace {
 
+constexpr unsigned kUniqueMountIdMask = 0x4000;  // STATX_MNT_ID_UNIQUE of Linux 6.8.
+
 MountPointPaths find_mount_points(const MountTable& table, dev_t device) {
   MountPointPaths paths;
   for (const auto& [mount_id, mount] : table) {
@@ -37,15 +39,17 @@ std::string identify_mount_table(const std::filesystem::path& thread_directory) 
   return name;
 }
 
+using TableVisitor = std::function<void(const MountTable&)>;
+
 // Finds namespaces through what keeps them alive: threads, descriptors and bind mounts.
 class NamespaceSearch {
  public:
-  NamespaceSearch(dev_t device, bool can_enter_namespaces) : device_(device) {
+  NamespaceSearch(TableVisitor visit_table, bool can_enter_namespaces) : visit_table_(std::move(visit_table)) {
     if (struct stat status{}; can_enter_namespaces && ::stat("/proc/self/ns/mnt", &status) == 0)
       namespace_device_ = status.st_dev;
   }
 
-  MountPointPaths list_mount_points() && {
+  void visit_tables() && {
     add_thread("/proc/self");
     for (const uint32_t process_id : list_other_processes()) {
       std::error_code error;
@@ -55,7 +59,6 @@ class NamespaceSearch {
         add_descriptors(process_id, std::stoul(entry->path().filename()));
       }
     }
-    return std::move(paths_);
   }
 
  private:
@@ -63,8 +66,7 @@ class NamespaceSearch {
     const std::string name = identify_mount_table(directory);
     if (name.empty() || visited_tables_.contains(name)) return;
     add_namespace(UniqueDescriptor(::open((directory / "ns/mnt").c_str(), O_PATH | O_CLOEXEC)));
-    const MountTable table = read_mount_table(directory);
-    paths_.merge(find_mount_points(table, device_));
+    visit_table_(read_mount_table(directory));
     // The thread can have exited or changed its namespace meanwhile.
     if (identify_mount_table(directory) == name) visited_tables_.insert(name);
   }
@@ -89,16 +91,39 @@ class NamespaceSearch {
     const std::string path = fmt::format("/proc/thread-self/fd/{}", path_descriptor.get());
     const auto contents = inspect_namespace(UniqueDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC)));
     if (!contents) return;
-    paths_.merge(find_mount_points(contents->table, device_));
+    visit_table_(contents->table);
     for (const UniqueDescriptor& pinned : contents->pinned_namespaces) add_namespace(pinned);
   }
 
-  const dev_t device_;
+  const TableVisitor visit_table_;
   std::optional<dev_t> namespace_device_;  // That of nsfs, if this process can enter namespaces.
   std::set<std::string> visited_tables_;
   std::set<uint64_t> visited_namespaces_;
-  MountPointPaths paths_;
 };
+
+void visit_all_mount_tables(const TableVisitor& visit_table) {
+  visit_table(read_mount_table("/proc/self"));
+  // It includes the mounts outside the root directory of this process.
+  const auto own_namespace = inspect_namespace(UniqueDescriptor(::open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC)));
+  if (own_namespace) visit_table(own_namespace->table);
+  if (!visit_other_mount_tables(visit_table) || !can_administer_all_namespaces())
+    NamespaceSearch(visit_table, own_namespace.has_value()).visit_tables();
+}
+
+// Returns the ids of the mount of `path` in mountinfo and for listmount(2), if it is on `device`.
+std::optional<std::pair<uint64_t, uint64_t>> read_mount_ids(const std::string& path, dev_t device) {
+  const auto read_id = [&](unsigned mask) -> std::optional<uint64_t> {
+    struct statx status{};
+    if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, mask, &status) != 0 ||
+        makedev(status.stx_dev_major, status.stx_dev_minor) != device) {
+      return std::nullopt;
+    }
+    return status.stx_mnt_id;
+  };
+  const std::optional<uint64_t> id = read_id(STATX_MNT_ID);
+  const std::optional<uint64_t> unique_id = id ? read_id(kUniqueMountIdMask) : std::nullopt;
+  return id && unique_id ? std::optional(std::pair(*id, *unique_id)) : std::nullopt;
+}
 
 }  // namespace
 
@@ -107,14 +132,27 @@ MountPointPaths list_own_mount_points(dev_t device) {
 }
 
 MountPointPaths list_all_mount_points(dev_t device) {
-  MountPointPaths paths = list_own_mount_points(device);
-  const auto add_table = [&](const MountTable& table) { paths.merge(find_mount_points(table, device)); };
-  // It includes the mounts outside the root directory of this process.
-  const auto own_namespace = inspect_namespace(UniqueDescriptor(::open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC)));
-  if (own_namespace) add_table(own_namespace->table);
-  if (!visit_other_mount_tables(add_table) || !can_administer_all_namespaces())
-    paths.merge(NamespaceSearch(device, own_namespace.has_value()).list_mount_points());
+  MountPointPaths paths;
+  visit_all_mount_tables([&](const MountTable& table) { paths.merge(find_mount_points(table, device)); });
   return paths;
+}
+
+bool has_hidden_mount(dev_t device, const std::set<uint32_t>& process_ids) {
+  std::set<std::pair<uint64_t, uint64_t>> mount_ids;
+  for (const uint32_t process_id : process_ids) {
+    std::vector<std::string> links{"cwd", "root"};
+    for (const ProcessDescriptor descriptor : list_descriptors_on_device(process_id, device))
+      links.push_back(fmt::format("fd/{}", descriptor.number));
+    for (const std::string& link : links) {
+      if (const auto ids = read_mount_ids(fmt::format("/proc/{}/{}", process_id, link), device)) mount_ids.insert(*ids);
+    }
+  }
+  const auto erase_visible_mounts = [&](const MountTable& table) {
+    std::erase_if(mount_ids, [&](const auto& ids) { return table.contains(ids.first) || table.contains(ids.second); });
+  };
+  erase_visible_mounts(read_mount_table("/proc/self"));
+  if (!mount_ids.empty()) visit_all_mount_tables(erase_visible_mounts);
+  return !mount_ids.empty();
 }
 
 MountTableWatcher::MountTableWatcher() : table_(::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)) {}

@@ -12,11 +12,15 @@
 namespace dcfs::fuse {
 namespace {
 
-UniqueDescriptor open_target(uint64_t thread_id, const PermissionCall& call) {
-  const std::string path = call.path_address == 0 ? "" : read_thread_path(thread_id, call.path_address);
-  const bool is_absolute = path.starts_with('/');
+UniqueDescriptor open_target(uint64_t thread_id, const PermissionCall& call, std::string path) {
   std::string link = call.directory_descriptor == AT_FDCWD ? "cwd" : fmt::format("fd/{}", call.directory_descriptor);
-  if (is_absolute) link = "root";
+  if (path.starts_with('/')) link = "root";
+  for (const std::string_view prefix : {"/proc/self/fd/", "/proc/thread-self/fd/", "/dev/fd/"}) {
+    if (!path.starts_with(prefix)) continue;
+    path.erase(0, path.find_first_not_of('/', prefix.size()));
+    link = "fd";
+  }
+  const bool is_absolute = path.starts_with('/');
   UniqueDescriptor start(::open(fmt::format("/proc/{}/{}", thread_id, link).c_str(), O_PATH | O_CLOEXEC));
   if (path.empty()) return start;
   const open_how options{.flags = static_cast<uint64_t>(O_PATH | O_CLOEXEC | (call.follows_symlink ? 0 : O_NOFOLLOW)),
@@ -55,13 +59,17 @@ std::optional<PermissionCall> parse_permission_call(const SystemCall& call) {
   }
 }
 
-std::optional<InodeId> find_target_inode(uint64_t thread_id, const PermissionCall& call, dev_t device) {
+int find_required_access(uint64_t thread_id, const PermissionCall& call, dev_t device, const proto::Attributes& inode) {
+  const std::string path = call.path_address == 0 ? "" : read_thread_path(thread_id, call.path_address);
+  const UniqueDescriptor target = open_target(thread_id, call, path);
   struct statx status{};
-  if (::statx(open_target(thread_id, call).get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
+  if (::statx(target.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
       makedev(status.stx_dev_major, status.stx_dev_minor) != device) {
-    return std::nullopt;
+    return 0;
   }
-  return to_inode_id(status.stx_ino);
+  if (to_inode_id(status.stx_ino) != inode.inode_id()) return S_ISDIR(inode.mode()) ? X_OK : 0;
+  const bool ends_with_dot = std::filesystem::path(path.substr(0, path.find_last_not_of('/') + 1)).filename() == ".";
+  return call.access | (ends_with_dot ? X_OK : 0);
 }
 
 }  // namespace dcfs::fuse

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "fuse/procfs/thread_inspection.h"
+#include "proto/metadata.pb.h"
 
 // The system calls that only check a permission, and so send no request of their own: the families of access(2) and
 // chdir(2).
@@ -16,7 +17,8 @@ struct PermissionCall {
 };
 
 std::optional<PermissionCall> parse_permission_call(const SystemCall& call);
-// Returns the inode to which the path of `call` leads, if it is on the file system `device`. The walk sends requests.
-std::optional<InodeId> find_target_inode(uint64_t thread_id, const PermissionCall& call, dev_t device);
+// Returns the access that `call` needs to `inode` of the file system `device`, which it has reached: that of the call
+// for its target, and X_OK for a directory on its path. Returns 0 if that is unknown. The walk sends requests.
+int find_required_access(uint64_t thread_id, const PermissionCall& call, dev_t device, const proto::Attributes& inode);
 
 }  // namespace dcfs::fuse

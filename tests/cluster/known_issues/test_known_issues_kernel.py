@@ -17,9 +17,7 @@ import pytest
 from harness import MIB, kill_processes, run_command, wait_until
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import (
-    AT_FDCWD,
     BLOCK_SIZE,
-    CLONE_NEWNS,
     LIBC,
     LOCK_FORMAT,
     find_torn_block,
@@ -33,6 +31,7 @@ from system_calls import (
     try_lock,
 )
 from test_mapping_races import requires_x86_64
+from test_nested_mounts import send_detached_tree
 from test_split_calls import FILE_SIZE, OFFSET, StallingBuffer, read_blocks
 from test_supervisor import list_supervisors
 
@@ -160,27 +159,17 @@ def test_each_syncfs_fails_after_a_mount_and_its_supervisor_were_killed(cluster)
 
 @requires_root
 @pytest.mark.usefixtures("private_mount_namespace")
-@mark_known_issue("a remote rename unmounts a file system in a mount tree that is in no namespace", is_race=True)
+@mark_known_issue("a remote rename unmounts a file system in a mount tree that only a socket keeps", is_race=True)
 def test_a_hidden_nested_mount_follows_a_remote_rename(mounts):
     first, second = mounts
     (first / "old/nested").mkdir(parents=True)
     receiver, sender = socket.socketpair()
-
-    def send_detached_tree():
-        open_tree, open_tree_clone, at_recursive = 428, 1, 0x8000
-        assert LIBC.unshare(CLONE_NEWNS) == 0
-        run_command("mount", "-t", "tmpfs", "none", first / "old/nested")
-        socket.send_fds(
-            sender, [b"x"], [LIBC.syscall(open_tree, AT_FDCWD, bytes(first), open_tree_clone | at_recursive)]
-        )
-
     with receiver, sender:
-        run_in_child(send_detached_tree)
+        run_in_child(lambda: send_detached_tree(first, sender))
+        (second / "old").rename(second / "new")
+        os.path.exists(first / "old")
         [tree] = socket.recv_fds(receiver, 1, 1)[1]
     try:
-        (second / "old").rename(second / "new")
-        time.sleep(0.2)
-        os.path.exists(first / "old")
         os.mknod("new/nested/file", dir_fd=tree)
     finally:
         os.close(tree)

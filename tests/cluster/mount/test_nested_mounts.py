@@ -4,6 +4,7 @@ import contextlib
 import errno
 import os
 import signal
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from harness import Cluster, run_command
 from system_calls import (
+    AT_FDCWD,
     CLONE_NEWNS,
     LIBC,
     RENAME_EXCHANGE,
@@ -18,6 +20,7 @@ from system_calls import (
     forbid_system_call,
     rename_with_flags,
     requires_root,
+    run_in_child,
 )
 from test_cached_names import mount_twice
 from test_mapping_races import repeat_in_child
@@ -261,3 +264,31 @@ def test_a_mount_on_a_file_in_another_namespace_survives_a_rename(mounts):
         (first / "renamed").rename(first / "file")
         container.communicate(b"\n")
     assert container.returncode == 0
+
+
+def send_detached_tree(mount, sender):
+    """Sends a copy of `mount` that is in no namespace, and has a tmpfs on old/nested."""
+    open_tree, open_tree_clone, at_recursive = 428, 1, 0x8000
+    assert LIBC.unshare(CLONE_NEWNS) == 0
+    run_command("mount", "-t", "tmpfs", "none", mount / "old/nested")
+    socket.send_fds(sender, [b"x"], [LIBC.syscall(open_tree, AT_FDCWD, bytes(mount), open_tree_clone | at_recursive)])
+
+
+@pytest.mark.parametrize("looked_up_name", ["old", "archive/new"])
+def test_a_nested_mount_in_a_detached_tree_follows_remote_renames(mounts, looked_up_name):
+    first, second = mounts
+    (first / "old/nested").mkdir(parents=True)
+    (first / "archive").mkdir()
+    receiver, sender = socket.socketpair()
+    with receiver, sender:
+        run_in_child(lambda: send_detached_tree(first, sender))
+        [tree] = socket.recv_fds(receiver, 1, 1)[1]
+    try:
+        for index, (source, target) in enumerate([("old", "archive/new"), ("archive/new", "old")] * 2):
+            (second / source).rename(second / target)
+            os.path.exists(first / looked_up_name)
+            assert not (first / source).exists()
+            os.mknod(f"{target}/nested/{index}", dir_fd=tree)
+            assert os.listdir(second / target / "nested") == []
+    finally:
+        os.close(tree)

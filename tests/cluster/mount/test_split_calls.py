@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import ctypes
 import errno
+import functools
 import itertools
 import mmap
 import multiprocessing
@@ -11,6 +12,7 @@ import os
 import platform
 import resource
 import signal
+import threading
 import time
 from pathlib import Path
 
@@ -453,6 +455,45 @@ def test_an_unaligned_copy_writes_exactly_its_range(paths, copy):
             assert copy(source, target, length) == len(data[:length])
             assert paths[1].read_bytes() == (b"o" * OFFSET + data[:length]).ljust(FILE_SIZE, b"o")
             paths[1].write_bytes(b"o" * FILE_SIZE)
+
+
+@requires_root
+def test_a_copy_of_a_growing_file_writes_only_its_count(cluster, paths):
+    source_path = paths[0].with_name("source")
+    source_path.write_bytes(b"n" * 64 * BLOCK_SIZE)
+    with (
+        open_descriptor(source_path, os.O_RDWR | os.O_APPEND) as source,
+        open_descriptor(paths[0], os.O_WRONLY) as target,
+        open_descriptor(paths[1], os.O_WRONLY) as other,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        os.write(other, b"o" * FILE_SIZE)
+        with cluster.pause_mount(paths[1].parent):  # The first part waits for its lease.
+            copy = pool.submit(copy_with_copy_file_range, source, target, FILE_SIZE)
+            time.sleep(STALL_DURATION)
+            os.write(source, b"n" * BLOCK_SIZE)
+        assert copy.result() == paths[1].read_bytes().count(b"n")
+
+
+@requires_root
+def test_a_copy_that_a_signal_ends_writes_only_its_count(cluster, paths, tmp_path, request):
+    (tmp_path / "source").write_bytes(b"n" * MIB)
+    request.addfinalizer(
+        functools.partial(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, lambda *_: None))
+    )
+    with (
+        open_descriptor(tmp_path / "source", os.O_RDONLY) as source,
+        open_descriptor(paths[0], os.O_WRONLY) as target,
+        open_descriptor(paths[1], os.O_WRONLY) as other,
+        concurrent.futures.ThreadPoolExecutor(1) as pool,
+    ):
+        thread_id = pool.submit(threading.get_ident).result()
+        os.write(other, b"o" * FILE_SIZE)
+        with cluster.pause_mount(paths[1].parent):
+            copy = pool.submit(copy_with_sendfile, source, target, MIB)
+            time.sleep(STALL_DURATION)
+            signal.pthread_kill(thread_id, signal.SIGUSR1)
+        assert copy.result() == paths[1].read_bytes().count(b"n")
 
 
 @requires_root

@@ -129,6 +129,7 @@ def test_access_and_chdir_give_squashed_root_the_answers_of_nobody(cluster, volu
         create_file(volume / f"file-{mode:o}", mode)
         (volume / f"link-{mode:o}").symlink_to(f"file-{mode:o}")
     names = [str(path.relative_to(volume)) for path in (volume, *volume.rglob("*"))]
+    names += [f"directory-{mode}/{name}" for mode in (700, 755) for name in (".", "..")]
     root = mount_squashed(cluster)[0] / "own"
 
     def list_answers():
@@ -137,7 +138,8 @@ def test_access_and_chdir_give_squashed_root_the_answers_of_nobody(cluster, volu
             for name, access in itertools.product(names, (os.F_OK, os.R_OK, os.W_OK, os.X_OK)):
                 os.fchdir(directory)
                 answers[name, access] = [
-                    os.access(root / name, access),
+                    os.access(f"{root}/{name}", access),
+                    os.access(f"/proc/self/fd/{directory}/{name}", access),
                     os.access(name, access, effective_ids=True),
                     os.access(name, access, dir_fd=directory, follow_symlinks=False),
                     LIBC.chdir(name.encode()),
