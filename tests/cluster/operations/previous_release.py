@@ -32,6 +32,18 @@ def cluster(prepare_cluster):
     return cluster
 
 
+@pytest.fixture
+def has_lower_level(cluster):
+    status = get_upgrade_status(cluster)
+    return status["feature_level"] < status["max_feature_level"]
+
+
+@pytest.fixture
+def require_lower_level(has_lower_level):
+    if not has_lower_level:
+        pytest.skip("the previous release has this feature level, so nothing refuses it")
+
+
 def mount_previous_release(cluster):
     cluster.client_command = [PREVIOUS_DCFS]
     mount_point = cluster.mount()
@@ -49,12 +61,13 @@ def read_log(cluster, name):
     return (cluster.directory / "logs" / f"{name}.log").read_text(errors="replace")
 
 
-def test_no_call_fails_in_an_upgrade_a_rollback_and_a_finalized_upgrade(cluster):
+def test_no_call_fails_in_an_upgrade_a_rollback_and_a_finalized_upgrade(cluster, has_lower_level):
     old_mount, new_mount = mounts = [mount_previous_release(cluster), cluster.mount()]
     write_checkpoint(old_mount / "first", 1)
     previous_version = get_upgrade_status(cluster)["servers"][0]["version"]
-    refusal = cluster.run_client_command("upgrade finalize", check=False).stderr
-    assert "upgrade every server" in refusal or "requires a newer release on these servers: 0, 1, 2" in refusal
+    if has_lower_level:
+        refusal = cluster.run_client_command("upgrade finalize", check=False).stderr
+        assert "upgrade every server" in refusal or "requires a newer release on these servers: 0, 1, 2" in refusal
     with run_training_job("upgrade", mounts):
         cluster.run_client_command("upgrade run", "--restart-command", make_restart_command(cluster))
         cluster.run_client_command("metadata backup", cluster.directory / "backup")
@@ -69,8 +82,10 @@ def test_no_call_fails_in_an_upgrade_a_rollback_and_a_finalized_upgrade(cluster)
         write_with_previous_library(cluster, "/library")
         cluster.run_cluster_command("restart")
     status = get_upgrade_status(cluster)
-    assert (status["finalized"], len(status["outdated_client_hosts"])) == (True, 1)
+    assert (status["finalized"], len(status["outdated_client_hosts"])) == (True, int(has_lower_level))
     cluster.run_client_command("fsck")
+    if not has_lower_level:
+        return
 
     cluster.run_client_command("upgrade finalize", "--min-client-level", status["feature_level"])
     wait_until(lambda: not get_upgrade_status(cluster)["outdated_client_hosts"])
@@ -94,6 +109,7 @@ def append_until_error(path):
     return byte_count
 
 
+@pytest.mark.usefixtures("require_lower_level")
 def test_a_refused_client_loses_no_acknowledged_write(cluster):
     cluster.run_cluster_command("down")
     cluster.run_cluster_command("up")
@@ -106,7 +122,7 @@ def test_a_refused_client_loses_no_acknowledged_write(cluster):
     assert len((new_mount / "log").read_bytes()) == writer.result()
 
 
-def test_an_upgrade_continues_after_the_loss_of_a_server(cluster):
+def test_an_upgrade_continues_after_the_loss_of_a_server(cluster, has_lower_level):
     mounts = [mount_previous_release(cluster), cluster.mount()]
     write_checkpoint(mounts[0] / "first", 1)
     command = make_restart_command(cluster)
@@ -115,13 +131,15 @@ def test_an_upgrade_continues_after_the_loss_of_a_server(cluster):
             "upgrade run", "--restart-command", f"test {{id}} != 3 && {command}", check=False
         )
         assert "the restart command of server 3" in result.stderr
-        assert cluster.run_client_command("upgrade finalize", check=False).returncode == 1
+        if has_lower_level:
+            assert cluster.run_client_command("upgrade finalize", check=False).returncode == 1
         cluster.destroy_servers(8)
         cluster.wait_for_state(8, "out")
         progress = cluster.run_client_command("upgrade run", "--restart-command", command).stderr
         assert "skipping server 8" in progress
         assert "restarting server 2" not in progress
-        assert "these servers: 8" in cluster.run_client_command("upgrade finalize", check=False).stderr
+        if has_lower_level:
+            assert "these servers: 8" in cluster.run_client_command("upgrade finalize", check=False).stderr
         cluster.run_client_command("remove", "--server", 8)
         cluster.run_client_command("upgrade finalize")
     check_checkpoint(mounts[1] / "first", 1)
@@ -140,6 +158,7 @@ def test_this_release_restores_a_cluster_that_runs_the_previous_one(cluster):
     check_checkpoint(cluster.mount() / "first", 1)
 
 
+@pytest.mark.usefixtures("require_lower_level")
 def test_a_finalized_cluster_restores_an_earlier_backup_and_refuses_the_previous_release(cluster):
     write_checkpoint(mount_previous_release(cluster) / "first", 1)
     backup = cluster.directory / "backup"
