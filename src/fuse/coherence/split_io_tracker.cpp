@@ -336,10 +336,10 @@ Task<Status> SplitIoTracker::complete_last_block(Split& split, FileHandle handle
   const Buffer head = std::exchange(split.data, {});
   const uint64_t end = std::exchange(split.offset, split.offset - head.size());
   split.call.may_continue = split.call.will_continue = false;
-  DCFS_CO_ASSIGN_OR_RETURN(
-      const Buffer rest,
-      co_await (in_flight_request.read_next_bytes_ ? in_flight_request.read_next_bytes_(align_up(end, kBlockSize) - end)
-                                                   : wait_for_next_part(handle, in_flight_request, call)));
+  DCFS_CO_ASSIGN_OR_RETURN(const Buffer rest,
+                           co_await (call.will_continue || call.has_source
+                                         ? in_flight_request.read_next_bytes_(align_up(end, kBlockSize) - end)
+                                         : wait_for_next_part(handle, in_flight_request, call)));
   if (!rest.empty()) DCFS_CO_RETURN_IF_ERROR(co_await split.write->reserve(rest.size(), /*locked_length=*/rest.size()));
   DCFS_CO_RETURN_IF_ERROR(co_await split.write_part(flatten_chain({head, rest}), options, /*ends_request=*/true));
   split.offset = end;

@@ -36,7 +36,7 @@ class SplitIoTracker {
     // Returns at most `max_length` of the bytes that the call writes after this request.
     using NextBytesReader = std::function<Task<Result<Buffer>>(uint64_t max_length)>;
 
-    // Required for a write whose call is known to continue. One of the maximum length then awaits no next request.
+    // Required for a write whose call is known to continue, or has a source.
     void set_next_bytes_reader(NextBytesReader reader) { read_next_bytes_ = std::move(reader); }
     // For a write at its offset, on arrival. Lets the request that ends there complete its last block with `payload`.
     void offer_first_bytes(FileHandle handle, const Buffer& payload);
