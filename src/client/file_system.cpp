@@ -77,6 +77,10 @@ struct FileSystem::Components : client::SessionObserver {
     statistics.record_metadata_call(method_name, latency, is_unanswered, subject);
   }
   uint64_t get_client_id() const override { return client_id; }
+  bool squashes_root() const override {
+    const proto::CredentialRecord* credential = find_credential();
+    return credential != nullptr && credential->squashes_root();
+  }
   bool watches_sizes() const override { return files.has_kernel_cache(); }
   void describe_kernel_state(ShardId shard, proto::RenewSession::Request& renewal) override {
     files.describe_kernel_state(shard, renewal);
@@ -544,10 +548,7 @@ Task<Result<typename Method::Response>> call_until_io_timeout(ClusterClient& clu
 
 }  // namespace
 
-bool FileSystem::squashes_root() const {
-  const proto::CredentialRecord* credential = components_->find_credential();
-  return credential != nullptr && credential->squashes_root();
-}
+bool FileSystem::squashes_root() const { return components_->squashes_root(); }
 
 Task<Result<proto::GetCapacity::Response>> FileSystem::get_capacity() {
   return call_until_io_timeout<proto::GetCapacity>(components_->cluster, *components_->stripe_reader.get_monitor(),

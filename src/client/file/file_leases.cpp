@@ -47,8 +47,7 @@ Task<Status> wait_until_writable(OpenFile& file, Range range, LeasePurpose purpo
       DCFS_CO_RETURN_IF_ERROR(co_await file.check_recovery());
     } else if (file.range_locks.contains(is_conflicting)) {
       co_await file.range_locks.wait_for_existing(is_conflicting);
-    } else if (!file.leases.covers(range) ||
-               (purpose == LeasePurpose::kWriting && file.leases.needs_quota_check(range))) {
+    } else if (!file.leases.covers(range) || file.leases.needs_new_grant(range, purpose)) {
       DCFS_CO_RETURN_IF_ERROR(co_await acquire_lease(file, range, purpose, start_time));
     } else if (purpose == LeasePurpose::kWriting && file.leases.needs_execution_check()) {
       DCFS_CO_RETURN_IF_ERROR(co_await file.leases.check_not_executed(kOperationTimeout));

@@ -44,6 +44,7 @@ class SessionObserver {
   // False if a revocation could cost the client nothing.
   virtual bool has_locks_or_writers(ShardId /*shard*/) const { return true; }
   virtual bool watches_sizes() const { return false; }
+  virtual bool squashes_root() const { return false; }
   // For the statistics of each query and mutation. `subject` is an inode of the response, or null.
   virtual void record_call(std::string_view /*method_name*/, Duration /*latency*/, bool /*is_unanswered*/,
                            const proto::Attributes* /*subject*/) {}
@@ -141,6 +142,7 @@ class ShardSession {
   // For a change inside another request. No renewal extends this deadline.
   proto::RequestDeadline make_fixed_deadline(MutationGuard guard);
   bool has_feature(Feature feature) const { return context_.cluster.get_map().has_feature(feature); }
+  bool squashes_root() const { return observer_.squashes_root(); }
   // Ends the session for good.
   Task<Status> close();
 

@@ -162,6 +162,8 @@ class StateSerializer : public StateArchive<StateSerializer> {
   void transfer_record(FileSize& size) { transfer(size.truncation_count, size.size); }
   void transfer_record(WriteLeases& leases) {
     transfer(leases.ranges_, leases.latest_grant_, leases.read_only_grant_count_, leases.checked_grant_count_);
+    // The state omits the purposes of the grants.
+    leases.quota_exempt_ranges_ = leases.unchecked_ranges_ = leases.ranges_;
   }
   void transfer_record(WritePipeline& pipeline) {
     transfer(pipeline.committed_version_, pipeline.committed_size_, pipeline.has_committed_holes_,

@@ -17,6 +17,11 @@ bool WriteLeases::is_changing(Range range) const {
   return is_acquiring(range) || std::ranges::any_of(releasing_ranges_, std::bind_front(&Range::overlaps, range));
 }
 
+bool WriteLeases::needs_new_grant(Range range, LeasePurpose purpose) const {
+  if (purpose == LeasePurpose::kWriting) return quota_exempt_ranges_.overlaps(range);
+  return purpose == LeasePurpose::kMapping && unchecked_ranges_.overlaps(range) && session_.squashes_root();
+}
+
 Task<Result<proto::AcquireWriteLease::Response>> WriteLeases::acquire(Range range, LeasePurpose purpose) {
   const auto acquisition = acquisitions_.insert(acquisitions_.end(), {.range = range});
   const ScopeExit end_acquisition([this, acquisition] {
@@ -36,6 +41,8 @@ Task<Result<proto::AcquireWriteLease::Response>> WriteLeases::acquire(Range rang
   if (fencing_count != session_.get_fencing_count()) co_return grant;
   add_grant(Range::from_proto(grant->granted()), grant->write_lease());
   if (grant->is_quota_exempt()) quota_exempt_ranges_.add(Range::from_proto(grant->granted()));
+  if (grant->is_quota_exempt() && purpose == LeasePurpose::kReading)
+    unchecked_ranges_.add(Range::from_proto(grant->granted()));
   for (const proto::Recall& release : acquisition->releases) {
     if (!is_ordered_before(release.order(), grant->write_lease()))
       ranges_.remove(Range::from_proto(release.write_range()));
@@ -53,6 +60,7 @@ Task<Status> WriteLeases::check_not_executed(Duration timeout) {
 void WriteLeases::add_grant(Range range, const proto::LeaseOrder& order) {
   ranges_.add(range);
   quota_exempt_ranges_.remove(range);
+  unchecked_ranges_.remove(range);
   if (!latest_grant_ || is_ordered_before(*latest_grant_, order)) latest_grant_ = order;
 }
 

@@ -22,8 +22,8 @@ class WriteLeases {
       : metadata_(metadata), session_(session), inode_(inode) {}
 
   bool covers(Range range) const { return ranges_.covers(range); }
-  // True if a part of `range` was granted for reading in a full volume, so that a write must ask for it again.
-  bool needs_quota_check(Range range) const { return quota_exempt_ranges_.overlaps(range); }
+  // True if a part of `range` was granted for a weaker purpose, in a full volume or without the permission to write.
+  bool needs_new_grant(Range range, LeasePurpose purpose) const;
   bool is_acquiring() const { return !acquisitions_.empty(); }
   // True if a part of `range` is being acquired, or was recalled and is not yet released.
   bool is_changing(Range range) const;
@@ -72,6 +72,7 @@ class WriteLeases {
   RangeSet ranges_;
   RangeSet used_ranges_;
   RangeSet quota_exempt_ranges_;
+  RangeSet unchecked_ranges_;  // Those of them that were granted for reading, which needs no write permission.
   TimePoint last_use_time_ = TimePoint::min();
   std::optional<proto::LeaseOrder> latest_grant_;
   std::list<Acquisition> acquisitions_;

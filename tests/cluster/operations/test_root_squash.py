@@ -1,7 +1,10 @@
 """Squashed root has the rights of user 65534, and the servers protect root's files."""
 
+import contextlib
+import ctypes
 import errno
 import itertools
+import mmap
 import os
 import stat
 import threading
@@ -60,6 +63,25 @@ def test_a_change_of_the_ownership_loses_no_accepted_write(cluster, volume, user
         timer.join()
         os.close(descriptor)
     assert path.stat().st_size == accepted_size
+
+
+def test_a_refused_punch_lets_no_store_pass_that_the_shard_would_refuse(cluster, volume):
+    path = volume / "file"
+    create_file(path, 0o666)
+    mount, _ = mount_squashed(cluster)
+    is_stored = False
+    with (
+        contextlib.suppress(OSError),
+        open(mount / "own/file", "r+b", buffering=0) as file,
+        mmap.mmap(file.fileno(), 0) as mapping,
+        open("/dev/zero", "rb", buffering=0) as zeros,
+    ):
+        path.chmod(0o644)
+        keep_size_and_punch_hole = 3
+        assert LIBC.fallocate(file.fileno(), keep_size_and_punch_hole, ctypes.c_long(0), ctypes.c_long(1)) == -1
+        zeros.readinto(mapping)  # A page fault that fails gives EFAULT here, not SIGBUS.
+        is_stored = True
+    assert (is_stored, path.read_bytes()) == (False, b"contents")
 
 
 def test_group_0_cannot_read_a_small_file_of_root_after_another(cluster, volume):
