@@ -54,6 +54,10 @@ The limit is 57 MiB/s. None of these observations has an established cause:
 - A healthy checkpoint took 12.9 s, where the links allow 5.3 s.
 - One status call timed out after 5 s during the healthy restore, in a call to its relay.
 
+The last eight stripes were probably no stall (O23). The count falls only when a task ends, and one worker needs about 9 s to receive the 36 MiB that repair eight pieces, beside the readers.
+In five simulated rebuilds with an eighth of that piece size and bandwidth, on 32 servers, the drives wrote pieces in every second after the first two, also while the count stood still for up to 4 s.
+The tail is therefore the time of the largest group. Dividing a group among workers was not tried.
+
 ## Earlier runs, without encryption
 
 ```

@@ -69,6 +69,10 @@ class FileDevice final : public BlockDevice {
   bool is_dedicated() const override { return is_dedicated_; }
   bool is_short_file() const override { return size_ < create_size_; }
   bool has_allocation_failed() const override { return has_allocation_failed_; }
+  std::optional<SparseSpace> measure_sparse_space() const override {
+    const bool is_sparse = allocation_ == FileAllocation::kSparse || has_allocation_failed_;
+    return is_sparse && !is_block_device_ ? measure_file_space(descriptor_) : std::nullopt;
+  }
   Status restore_size() override { return is_short_file() ? set_file_size(create_size_) : Status(); }
 
   Task<Status> read(uint64_t offset, Buffer destination) override {

@@ -2,12 +2,20 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "common/buffer.h"
 #include "common/status.h"
 #include "runtime/async/task.h"
 
 namespace dcfs {
+
+// The storage below a file that is not allocated in full.
+struct SparseSpace {
+  uint64_t file_system_id = 0;   // Equal for all processes that use that file system, and for no others.
+  uint64_t available_bytes = 0;  // Of the file system.
+  uint64_t allocated_bytes = 0;  // Of the file.
+};
 
 // A file or block device. Offsets, lengths and buffer addresses are multiples of kBlockSize. An operation that is
 // cancelled may still take effect; the device keeps its buffers alive until then.
@@ -38,6 +46,8 @@ class BlockDevice {
   virtual bool is_short_file() const { return false; }
   // True for a file that should be allocated in full and is not, so that a write can lack space.
   virtual bool has_allocation_failed() const { return false; }
+  // Returns nothing unless a write can lack space, and the limit is known.
+  virtual std::optional<SparseSpace> measure_sparse_space() const { return std::nullopt; }
   // Extends a regular file that is shorter than the `create_size` of open_block_device(), as after a truncation.
   virtual Status restore_size() { return {}; }
 };

@@ -8,7 +8,9 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 #include <mutex>
+#include <random>
 
 #include "common/units.h"
 
@@ -50,6 +52,13 @@ Status check_free_space(int descriptor, uint64_t size, double min_free_fraction)
                     format_size(required_bytes));
 }
 
+// Device numbers are unique only within one run of one kernel.
+uint64_t hash_boot_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id.empty() ? std::random_device()() : std::hash<std::string>()(boot_id);
+}
+
 }  // namespace
 
 Status check_file_system_type(const std::filesystem::path& path) {
@@ -85,6 +94,16 @@ Status allocate_file(int descriptor, uint64_t size, double min_free_fraction) {
       return make_system_error(errno, "fallocate");
   }
   return {};
+}
+
+std::optional<SparseSpace> measure_file_space(int descriptor) {
+  static const uint64_t kBootHash = hash_boot_id();
+  struct stat file{};
+  struct statfs file_system{};
+  if (fstat(descriptor, &file) != 0 || fstatfs(descriptor, &file_system) != 0 || file_system.f_blocks == 0)
+    return std::nullopt;
+  return SparseSpace{kBootHash ^ file.st_dev, file_system.f_bavail * file_system.f_frsize,
+                     static_cast<uint64_t>(file.st_blocks) * S_BLKSIZE};
 }
 
 }  // namespace dcfs::drive

@@ -42,6 +42,7 @@ class Journal {
   Task<Status> verify_blocks();
   Task<Status> reserve_blocks() { return ring_.reserve_blocks(); }
   bool is_waiting_for_space() const { return ring_.is_waiting_for_space(); }
+  uint64_t count_written_blocks() const { return std::min(ring_.get_bounds().head_sequence, ring_.get_capacity()); }
   uint64_t get_damaged_block_count() const { return damaged_block_count_; }
 
   const ScrubProgress& get_scrub_progress() const { return superblock_writer_.get_scrub_progress(); }

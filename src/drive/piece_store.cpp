@@ -182,6 +182,7 @@ class JournaledPieceStore final : public PieceStore {
     statistics.used_bytes = capacity_bytes_ - allocator_.get_free_block_count() * kBlockSize;
     statistics.has_allocation_failed = device_.has_allocation_failed();
     statistics.lacks_underlying_space = lacks_underlying_space();
+    statistics.written_journal_bytes = journal_->count_written_blocks() * kBlockSize;
     statistics.piece_count = index_.get_piece_count();
     statistics.damaged_journal_block_count = journal_->get_damaged_block_count();
     return statistics;

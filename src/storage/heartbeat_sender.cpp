@@ -24,6 +24,14 @@ proto::DriveReport build_drive_report(uint32_t index, const std::string& path, c
     report.set_used_bytes(statistics.lacks_underlying_space ? statistics.capacity_bytes : statistics.used_bytes);
     report.set_has_allocation_failed(statistics.has_allocation_failed);
     if (statistics.lacks_underlying_space) report.set_stored_bytes(statistics.used_bytes);
+    if (const std::optional<SparseSpace> space = state.drive->measure_sparse_space()) {
+      proto::DriveReport::SparseSpace& entry = *report.mutable_sparse_space();
+      entry.set_file_system_id(space->file_system_id);
+      entry.set_available_bytes(space->available_bytes);
+      entry.set_reusable_bytes(
+          space->allocated_bytes -
+          std::min(space->allocated_bytes, statistics.used_bytes + statistics.written_journal_bytes));
+    }
     report.set_lineage_id(store.get_generation_marks().lineage_id);
     report.set_piece_count(statistics.piece_count);
     for (const uint64_t bytes : statistics.read_bytes) report.add_read_bytes(bytes);

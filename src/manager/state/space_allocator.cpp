@@ -1,6 +1,7 @@
 #include "manager/state/space_allocator.h"
 
 #include <algorithm>
+#include <limits>
 #include <ranges>
 
 #include "cluster/slot_retention.h"
@@ -16,6 +17,8 @@ constexpr double kMaxRebuildFill = 0.99;
 // Credit counts on each drive up to this fill. It exceeds the budget's, so that slightly uneven drives lose no
 // capacity.
 constexpr double kMaxCreditedFill = (placement::kFillAfterRebuild + placement::kMaxWritableFill) / 2;
+// Of a file system below sparse drives. It is left to their journals, to copies, and to Raft stores that may share it.
+constexpr double kFileSystemMarginBytes = 32 * kMiB;
 
 constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -40,6 +43,7 @@ void SpaceAllocator::observe_drive(DriveId drive, const proto::DriveReport& repo
   }
   if (drive >= drives_.size()) drives_.resize(drive + 1);
   DriveUsage& usage = drives_[drive];
+  usage.sparse_space = report.has_sparse_space() ? std::optional(report.sparse_space()) : std::nullopt;
   usage.previous_report_time = std::exchange(usage.report_time, get_time());
   // The server counts obsolete bytes only once per scan, so any deletion since then may have been of those.
   const uint64_t deleted_bytes = subtract_saturating(usage.used_bytes.value_or(0), used_bytes);
@@ -143,6 +147,33 @@ double SpaceAllocator::sum_unusable_bytes(const Topology& topology) const {
       unusable_bytes += subtract_saturating(topology.drives[drive - 1].capacity_bytes, *get_used_bytes(drive));
   }
   return unusable_bytes;
+}
+
+double SpaceAllocator::sum_underlying_free_bytes() const {
+  struct FileSystem {
+    uint64_t available_bytes = UINT64_MAX;
+    double reusable_bytes = 0;
+    double drive_bytes = 0;  // Free in its drives.
+  };
+  std::map<uint64_t, FileSystem> file_systems;
+  double drive_bytes = 0;
+  for (const DriveId id : topology_.up_drives) {
+    const uint64_t free_bytes =
+        subtract_saturating(topology_.drives[id - 1].capacity_bytes, get_used_bytes(id).value_or(0));
+    drive_bytes += free_bytes;
+    if (id >= drives_.size() || !drives_[id].sparse_space) continue;
+    const proto::DriveReport::SparseSpace& space = *drives_[id].sparse_space;
+    FileSystem& file_system = file_systems[space.file_system_id()];
+    file_system.available_bytes = std::min(file_system.available_bytes, space.available_bytes());
+    file_system.reusable_bytes += space.reusable_bytes();
+    file_system.drive_bytes += free_bytes;
+  }
+  double missing_bytes = 0;
+  for (const auto& [id, file_system] : file_systems) {
+    const double free_bytes = file_system.reusable_bytes + file_system.available_bytes - kFileSystemMarginBytes;
+    missing_bytes += std::max(0.0, file_system.drive_bytes - free_bytes);
+  }
+  return missing_bytes > 0 ? drive_bytes - missing_bytes : std::numeric_limits<double>::infinity();
 }
 
 // Exhausted drives leave at least as much as a cluster without them would. The smallest domain bounds the smallest
@@ -365,6 +396,7 @@ Status SpaceAllocator::refresh() {
                   .report_delay = get_max_report_delay(state_.get_settings()),
                   .sample_time = now,
                   .change_time = last_change_time_};
+  space.budget_bytes = std::min(space.budget_bytes, sum_underlying_free_bytes());
   drives_.resize(state_.get_drive_count() + 1);
   for (const DriveId drive : topology_.up_drives)
     space.sample_time = std::min(space.sample_time, drives_[drive].previous_report_time);

@@ -66,6 +66,7 @@ class SpaceAllocator {
     uint64_t reclaimable_bytes = 0;
     uint64_t obsolete_bytes = 0;  // The part of `used_bytes` in slots that have moved to other drives.
     uint64_t reported_obsolete_bytes = 0;
+    std::optional<proto::DriveReport::SparseSpace> sparse_space;
     TimePoint report_time = TimePoint::min();
     // A server sends one heartbeat at a time, so it measured this report after the previous one arrived.
     TimePoint previous_report_time = TimePoint::min();
@@ -108,6 +109,9 @@ class SpaceAllocator {
   double sum_stored_bytes() const;
   // Returns the free bytes of those `exhausted_drives_` that are in service in `topology`.
   double sum_unusable_bytes(const Topology& topology) const;
+  // Returns the raw bytes that the storage below the drives can still take, or infinity if it limits no drive. It is
+  // negative within the margin of a file system.
+  double sum_underlying_free_bytes() const;
   // Returns the file bytes that may be added to the raw `stored_bytes` beside the rebuild reserve.
   double compute_budgeted_free_bytes(const Topology& topology, const ClusterSettings& settings, double stored_bytes,
                                      double max_data_fraction = 1) const;

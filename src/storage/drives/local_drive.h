@@ -29,6 +29,8 @@ class LocalDrive {
   // Counts each journal block that the store has since found damaged as a corrupt piece, which requests a scrub.
   void count_journal_damage();
 
+  std::optional<SparseSpace> measure_sparse_space() const { return device_->measure_sparse_space(); }
+
   // For a failed drive. True if its path names another file now.
   bool is_replaced() { return device_->check_identity().get_code() == ErrorCode::kAlreadyExists; }
   // For a failed drive. True if it still serves reads, and could not be opened again once it is closed.

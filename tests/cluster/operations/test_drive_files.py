@@ -182,6 +182,24 @@ def test_a_local_cluster_exceeds_its_file_system_only_with_sparse_drives(small_f
     assert get_allocated_bytes(Path(cluster.get_servers()[5]["drives"][0])) < DRIVE_SIZE
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a tmpfs")
+def test_sparse_drives_refuse_the_writes_that_their_file_system_cannot_store(small_file_system, prepare_cluster):
+    cluster = prepare_cluster(small_file_system)
+    cluster.create("--sparse-drives", servers=5, drive_size="1GiB")
+    path = cluster.mount() / "file"
+    data = make_data(MIB, 1)
+    for _ in range(2):
+        with open(path, "wb", buffering=0) as file:
+            with pytest.raises(OSError, match="No space left"):
+                while True:
+                    file.write(data)
+            os.fsync(file.fileno())
+        contents = path.read_bytes()
+        assert len(contents) > 64 * MIB
+        assert contents == data * (len(contents) // MIB)
+        path.unlink()
+
+
 def test_a_server_refuses_a_drive_file_on_fuse(cluster):
     drive = cluster.mount() / "drive"
     cluster.kill_servers(0)

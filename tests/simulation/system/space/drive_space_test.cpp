@@ -88,7 +88,7 @@ TEST(ExhaustedDriveTest, DrainingOneChargesNoneOfItsFreeBytes) {
   fixture.expect_contents();
 }
 
-// Credit assumes the full size of the drives, which only `sparse_drive_files` or a thin device can violate.
+// Another program can take the space of granted credit, but only below a sparse file or a thin device.
 TEST_F(DriveSpaceTest, AWriteThatSparseDrivesCannotStoreFailsItsSync) {
   TestClient client(cluster);
   const FileHandle handle = client.create("file").handle;
