@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/timeouts.h"
 #include "manager/membership/rehearsal_rules.h"
 #include "manager/membership/upgrade_rules.h"
 #include "manager/state/loss_tolerance.h"
@@ -83,9 +84,12 @@ Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Hea
   return response;
 }
 
+// A client retries its report for timeouts::kLongCallTimeout, so it may date from a restart of the drive's server.
 void Controller::observe_slow_drive(DriveId drive) {
-  if (drive > 0 && drive <= state_.get_drive_count() && state_.get_drive(drive).is_up())
-    slow_report_times_[drive] = get_time();
+  if (drive == 0 || drive > state_.get_drive_count() || !state_.get_drive(drive).is_up()) return;
+  const ManagerState::Drive& entry = state_.get_drive(drive);
+  const bool has_just_returned = get_time() < entry.server->state_time + timeouts::kLongCallTimeout;
+  if (!has_just_returned) slow_report_times_[drive] = get_time();
 }
 
 Result<proto::ReportSlots::Response> Controller::observe_slots(const proto::ReportSlots::Request& report) {

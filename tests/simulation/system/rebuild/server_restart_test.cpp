@@ -1,5 +1,7 @@
 // How the manager tells the successive processes of one server apart.
+#include "client/monitoring/client_reporter.h"
 #include "simulation/system/support/fault_fixture.h"
+#include "simulation/system/support/operations_fixture.h"
 
 namespace dcfs {
 namespace {
@@ -26,6 +28,29 @@ TEST(ServerRestartTest, ADelayedHeartbeatOfAnEarlierProcessDoesNotDisplaceTheRun
       administrator, [&] { return administrator.cluster->call_leader<proto::ListEvents>(kManagerRaftGroup, {}, 10s); });
   const auto is_restart = [](const auto& event) { return event.description().find("restarted") != std::string::npos; };
   EXPECT_EQ(std::ranges::count_if(events->events(), is_restart), 2);
+}
+
+TEST(ClusterRestartTest, AClientsReportFromTheOutageFlagsNoDriveAsSlow) {
+  OperationsFixture fixture({});
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.write_files(1, 16 * kMiB);
+  TestClient reader(cluster);
+  const FileHandle handle = reader.open(reader.lookup("0")->inode_id(), {.is_direct = true});
+  reader.read(handle, 0, 16 * kMiB);
+  SimulatedClient& process = reader.get_client();
+  reader.spawn([&](FileSystem& files) -> Task<> {
+    const client::ClientReporter reporter(*process.cluster, files, /*identity=*/{}, [] {});
+    std::ignore = co_await files.read(handle, 0, 16 * kMiB);
+    co_await sleep_for(20s);
+  });
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.crash_server(id);
+  fixture.run_for(12s);
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.start_server(id);
+  const auto has_slow_drive = [](const proto::GetClusterStatus::Response& status) {
+    return std::ranges::any_of(status.servers(), [](const auto& server) { return server.drives(0).is_slow(); });
+  };
+  EXPECT_FALSE(cluster.wait_for_status(has_slow_drive, 30s));
+  EXPECT_TRUE(reader.is_idle());
 }
 
 }  // namespace
