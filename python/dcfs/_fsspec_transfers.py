@@ -162,6 +162,7 @@ class Transfer:
                 if path not in named_sources:
                     pairs[path, posixpath.join(root_target, posixpath.relpath(path, root))] = None
         identify_target = _make_file_identifier(self.target_file_system)
+        identify_source = _make_file_identifier(self.source_file_system)
         source_by_target = {}
         if self.source_file_system is self.target_file_system:
             source_by_target = {identify_target(path): path for path, _ in pairs}
@@ -171,7 +172,9 @@ class Transfer:
             source_by_target = {identify_target(target): path for target, path in self._find_mounted_sources(pairs)}
         for path, target_path in pairs:
             other_path = source_by_target.setdefault(identify_target(target_path), path)
-            if other_path != path and not self.source_file_system.isdir(path):
+            if other_path == path or self.source_file_system.isdir(path):
+                continue
+            if identify_source(other_path) != identify_source(path):
                 raise ValueError(f"the target {target_path} of {path} is also another source or target")
         return list(pairs)
 

@@ -394,3 +394,16 @@ def test_a_transfer_through_a_mount_overwrites_no_other_source(cluster, file_sys
             [f"{source_root}/1", f"{source_root}/2"], [f"{target_root}/2", f"{target_root}/3"]
         )
     assert read_tree(file_system, "/") == {"1": "1", "2": "2"}
+
+
+@pytest.mark.parametrize("method_name", ["copy", "get", "put"])
+def test_a_transfer_refreshes_a_tree_whose_link_has_been_copied(file_system, tmp_path, method_name):
+    local = fsspec.filesystem("file")
+    systems = [(local, os), (file_system, file_system.client)]
+    source_system, target_system = systems[method_name != "put"], systems[method_name != "get"]
+    for (system, links), name in (source_system, "source"), (target_system, "target"):
+        system.makedirs(f"{tmp_path}/{name}")
+        system.pipe_file(f"{tmp_path}/{name}/step", name.encode())
+        links.symlink("step", f"{tmp_path}/{name}/latest")
+    getattr(file_system, method_name)(f"{tmp_path}/source/*", f"{tmp_path}/target", recursive=True)
+    assert target_system[0].cat_file(f"{tmp_path}/target/latest") == b"source"
