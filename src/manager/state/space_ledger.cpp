@@ -87,6 +87,13 @@ AcquireSpaceCredit::Response SpaceLedger::acquire_credit(const Request& request)
   return response;
 }
 
+void SpaceLedger::record_blocked_write(const Request& request) {
+  contention_end_time_ = get_time() + options_.spare_credit_term;
+  const TimePoint start_time = get_time() - Duration(std::min<uint64_t>(request.blocked_ms(), UINT32_MAX) * 1ms);
+  if (!oldest_blocked_write_ || start_time < oldest_blocked_write_->start_time)
+    oldest_blocked_write_ = {request.client_id(), request.needed_bytes(), start_time, contention_end_time_};
+}
+
 void SpaceLedger::grant_write(const Request& request, uint64_t held_bytes, AcquireSpaceCredit::Response& response) {
   const uint64_t unreserved_bytes = subtract_saturating(
       std::min(free_space_.get_creditable_bytes(), free_space_.drive_bytes - temporary_bytes_), get_reserved_bytes());
@@ -97,15 +104,19 @@ void SpaceLedger::grant_write(const Request& request, uint64_t held_bytes, Acqui
     available_bytes = std::min(
         available_bytes, subtract_saturating(kPlacementMargin * free_space_.capacity_bytes, early_granted_bytes_));
   }
+  const uint64_t share_bytes = unreserved_bytes / (credits_.size() + kAnticipatedClientCount);
+  // A mount keeps the reservation for its writable pages until it may have no spare credit.
+  const bool must_release = get_time() < contention_end_time_ && request.reserved_bytes() > share_bytes;
+  std::optional<BlockedWrite>& oldest = oldest_blocked_write_;
+  if (oldest && (oldest->client_id == request.client_id() || get_time() >= oldest->expiry_time)) oldest.reset();
+  // Otherwise its smaller requests would keep taking what it has released.
+  if (oldest && must_release) available_bytes = subtract_saturating(available_bytes, oldest->needed_bytes);
   // Waiting clients that each got too little could use none of it.
   if (available_bytes >= request.needed_bytes()) {
     response.set_granted_bytes(std::min(request.requested_bytes(), available_bytes));
   } else if (request.blocked_ms() >= timeouts::kStallTimeout / 1ms && !lacks_space(request)) {
-    contention_end_time_ = get_time() + options_.spare_credit_term;
+    record_blocked_write(request);
   }
-  const uint64_t share_bytes = unreserved_bytes / (credits_.size() + kAnticipatedClientCount);
-  // A mount keeps the reservation for its writable pages until it may have no spare credit.
-  const bool must_release = get_time() < contention_end_time_ && request.reserved_bytes() > share_bytes;
   response.set_max_spare_bytes(must_release ? 0 : share_bytes);
   if (is_early) early_granted_bytes_ += response.granted_bytes();
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "common/status.h"
 #include "common/timeouts.h"
@@ -76,12 +77,19 @@ class SpaceLedger {
     TimePoint renewal_time;
     bool is_silent = false;  // Its spare part has lapsed, and `silent_credit_bytes_` has the rest.
   };
+  struct BlockedWrite {
+    uint64_t client_id = 0;
+    uint64_t needed_bytes = 0;
+    TimePoint start_time;
+    TimePoint expiry_time;  // Its client asks again before this, unless it has crashed.
+  };
   struct TimedBytes {
     uint64_t bytes = 0;
     TimePoint end_time;
   };
 
   void expire_reservations();
+  void record_blocked_write(const Request& request);
   void grant_write(const Request& request, uint64_t held_bytes, proto::AcquireSpaceCredit::Response& response);
   proto::AcquireSpaceCredit::CopyDecision decide_copy(const proto::AcquireSpaceCredit::Copy& copy,
                                                       uint64_t held_bytes) const;
@@ -92,6 +100,7 @@ class SpaceLedger {
   const SpaceLedgerOptions options_;
   const TimePoint declaration_deadline_;  // By then the writers have declared what an earlier leader granted.
   TimePoint contention_end_time_ = TimePoint::min();  // Until then, a write counts as blocked by reservations.
+  std::optional<BlockedWrite> oldest_blocked_write_;
   FreeSpace free_space_;
   std::map<uint64_t, Credit> credits_;      // By client id.
   std::deque<TimedBytes> recent_stores_;    // Until heartbeats are sure to include them.

@@ -51,6 +51,29 @@ TEST(SpaceLedgerTest, NoWriteWaitsForTheObsoleteSlotsOfAServerThatWasOut) {
   EXPECT_LT(fixture.get_time() - start_time, 5s);
 }
 
+TEST(SpaceLedgerTest, AHolderOfAllCreditCannotTakeBackWhatABlockedWriteNeeds) {
+  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  SimulatedClient& caller = fixture.cluster.add_rpc_client(Role::kClient);
+  const auto acquire_credit = [&](uint64_t client_id, uint64_t held_bytes, uint64_t needed_bytes, uint64_t blocked_ms) {
+    proto::AcquireSpaceCredit::Request request;
+    request.set_client_id(client_id);
+    request.set_held_bytes(held_bytes);
+    request.set_requested_bytes(blocked_ms > 0 ? needed_bytes : kGiB);
+    request.set_needed_bytes(needed_bytes);
+    request.set_reserved_bytes(held_bytes + needed_bytes);
+    request.set_blocked_ms(blocked_ms);
+    return fixture.cluster
+        .run(caller,
+             [&] { return caller.cluster->call_leader<proto::AcquireSpaceCredit>(kManagerRaftGroup, request, 10s); })
+        ->granted_bytes();
+  };
+  fixture.run_for(5s);
+  const uint64_t free_bytes = acquire_credit(1, 0, kMiB, 0);
+  ASSERT_EQ(acquire_credit(2, 0, 4 * kMiB, 1000), 0);
+  EXPECT_EQ(acquire_credit(1, free_bytes - 4 * kMiB, kMiB, 0), 0);
+  EXPECT_EQ(acquire_credit(2, 0, 4 * kMiB, 1100), 4 * kMiB);
+}
+
 // Each request replaces what the same writer declared before.
 TEST(SpaceLedgerTest, CopiesAndClientsCannotReserveTheSameSpace) {
   SpaceBudgetFixture fixture({.drive_size = kDriveSize});
