@@ -362,10 +362,12 @@ Task<Result<FileTail>> FileSystem::take_tail_snapshot(FileHandle handle) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   DCFS_CO_ASSIGN_OR_RETURN(auto snapshot, co_await components_->reader.take_tail_snapshot(*state->file));
   const uint64_t size = snapshot.range.end;
-  co_return FileTail{size, [this, snapshot = std::move(snapshot)](FileHandle reader) -> Task<Result<BufferChain>> {
-                       DCFS_CO_ASSIGN_OR_RETURN(const auto reader_state, components_->files.get_handle(reader));
-                       co_return co_await components_->reader.read_snapshot(*reader_state, snapshot);
-                     }};
+  std::string location = snapshot.describe_location();
+  auto read_block = [this, snapshot = std::move(snapshot)](FileHandle reader) -> Task<Result<BufferChain>> {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto reader_state, components_->files.get_handle(reader));
+    co_return co_await components_->reader.read_snapshot(*reader_state, snapshot);
+  };
+  co_return FileTail{size, std::move(location), std::move(read_block)};
 }
 
 bool FileSystem::is_writable(FileHandle handle) const {

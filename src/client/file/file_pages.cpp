@@ -111,6 +111,7 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
     if (!pages || get_total_size(*pages) != length || !read.try_finish()) continue;
     if (credit) file.store_credit.add_increment(*std::move(credit));
     file.last_page_read_time = get_time();
+    if (filter != nullptr) filter->record_reply(*pages);
     co_return *std::move(pages);
   }
 }

@@ -68,6 +68,16 @@ FileReader::Source FileReader::Source::slice(uint64_t offset, uint64_t length) c
   return {data.slice(offset, length), {}};
 }
 
+std::string FileReader::Snapshot::describe_location() const {
+  std::string text = fmt::format("{}-{}", range.begin, range.end);
+  for (const auto& [end, source] : sources.get_intervals()) {
+    const StripeLocation& location = source.value.location;
+    if (!location.stripe) return {};
+    text += fmt::format(" {}-{}:{}+{}", source.range.begin, end, location.stripe->id(), location.stripe_offset);
+  }
+  return text;
+}
+
 FileReader::FileReader(StripeReader& stripe_reader, MetadataClient& metadata, MetadataCache& metadata_cache,
                        uint64_t cache_capacity)
     : stripe_reader_(stripe_reader),

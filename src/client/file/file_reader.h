@@ -19,6 +19,9 @@ class FileReader {
   };
 
   struct Snapshot {
+    // Names the stripes of all bytes. Returns an empty string if some are buffered.
+    std::string describe_location() const;
+
     Range range;  // A prefix of the requested range.
     bool reaches_end_of_file = false;
     FileSize file_size;

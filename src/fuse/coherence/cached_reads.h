@@ -15,13 +15,19 @@ class CachedReads {
 
   // For the GETATTR that precedes each such call. Returns the size for its reply, which must follow without a
   // suspension.
-  Task<Result<uint64_t>> begin_call(InodeId inode, FileHandle handle, pid_t thread);
+  Task<Result<std::optional<uint64_t>>> begin_call(InodeId inode, FileHandle handle, pid_t thread);
   // For a READ of the pages in `range`.
-  std::unique_ptr<PageFilter> create_filter(InodeId inode, FileHandle handle, Range range);
+  std::unique_ptr<PageFilter> create_filter(InodeId inode, FileHandle handle, pid_t thread, Range range);
 
  private:
+  class TailFilter;
+
+  // If the call reaches the block, it fetches that at once, because a later write can delete its stripe.
+  Task<Result<TailVersion>> read_tail(ReadCalls& calls, FileHandle handle, uint64_t call_end);
+
   FileSystem& file_system_;
   CachedSizes& sizes_;
+  TaskScope fetches_;
 };
 
 }  // namespace dcfs::fuse

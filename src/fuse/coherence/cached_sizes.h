@@ -71,6 +71,8 @@ class CachedSizes {
   std::shared_ptr<void> record_page_request(InodeId inode, pid_t thread, Range range);
   // Call it just before its reply, whose data ends at `data_end`.
   void record_page_reply(InodeId inode, pid_t thread, Range range, uint64_t data_end);
+  // True if a read of pages that end at or before `offset` is in progress.
+  bool has_page_request_before(InodeId inode, uint64_t offset) const;
   // `thread` may be starting a read through the page cache.
   void record_page_reader(InodeId inode, pid_t thread);
   // Waits until no notification is in flight that could undo the next reply.
@@ -81,9 +83,11 @@ class CachedSizes {
   // Returns null unless get_read_calls() has been called.
   std::shared_ptr<ReadCalls> find_read_calls(InodeId inode) const;
   // ReadCalls::add_call().
-  std::shared_ptr<void> add_read_call(InodeId inode, pid_t thread, FileHandle handle, FileTail tail);
+  std::shared_ptr<void> add_read_call(InodeId inode, pid_t thread, FileHandle handle, uint64_t end);
   // Any request of `thread` but a READ of pages shows that its call has ended.
   void end_read_call(pid_t thread);
+  // Returns the number of files with ReadCalls::has_recent_call(), and starts to look for the ends of those calls.
+  size_t check_recent_read_calls();
   // Tries to lower the kernel's size to get_target_size(), and waits for the threads that may then zero a page.
   Task<> finish_lowering(InodeId inode);
   // True if the kernel's size is at most `size`, and no page or thread depends on a smaller one.

@@ -3,8 +3,9 @@
 #include <map>
 
 #include "common/timeouts.h"
+#include "fuse/coherence/call_classifier.h"
 #include "fuse/procfs/thread_inspection.h"
-#include "runtime/async/executor.h"
+#include "runtime/async/task_scope.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -14,6 +15,20 @@ constexpr Duration kMaxCpuTimeBeforeSizeRead = 2ms;
 constexpr Duration kCheckInterval = 500us;
 // Threads that have exited leave their entries behind.
 constexpr size_t kPruningInterval = 1024;
+// A thread that has a processor needs less than this for kMaxCpuTimeBeforeSizeRead.
+constexpr Duration kStackCheckInterval = 10ms;
+
+// A starved thread may have left its call long ago. The inspection can block, so nothing waits for it.
+Task<> remove_preempted_threads(std::map<pid_t, Duration>& threads) {
+  Semaphore workers{1};
+  while (true) {
+    co_await sleep_for(kStackCheckInterval);
+    for (const auto& entry : std::map(threads)) {
+      if (co_await run_on_worker(workers, [thread = entry.first] { return is_preempted_outside_call(thread); }))
+        threads.erase(entry.first);
+    }
+  }
+}
 
 }  // namespace
 
@@ -39,6 +54,8 @@ Task<> PaddedPages::wait_for_readers() {
     return status.state == kExited;
   });
   const TimePoint deadline = get_time() + timeouts::kSessionTerm;
+  TaskScope inspections;
+  inspections.spawn(remove_preempted_threads(initial_cpu_times));
   while (!initial_cpu_times.empty()) {
     co_await sleep_for(kCheckInterval);
     std::erase_if(initial_cpu_times, [deadline](const auto& entry) {

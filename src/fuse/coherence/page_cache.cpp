@@ -48,7 +48,7 @@ Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint
   const std::shared_ptr<void> request = sizes_.record_page_request(inode, thread, {offset, offset + length});
   PageDiscards& discards = sizes_.get_page_discards();
   const std::unique_ptr<PageFilter> filter =
-      can_dirty_pages() ? nullptr : cached_reads_.create_filter(inode, handle, {offset, offset + length});
+      can_dirty_pages() ? nullptr : cached_reads_.create_filter(inode, handle, thread, {offset, offset + length});
   while (true) {
     DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,
                              co_await file_system_.read_pages(handle, offset, length, caller, filter.get()));

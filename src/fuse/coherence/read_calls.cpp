@@ -3,7 +3,6 @@
 #include <sys/syscall.h>
 
 #include "common/timeouts.h"
-#include "fuse/procfs/thread_inspection.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -12,6 +11,9 @@ namespace {
 constexpr Duration kMaxChangeDelay = 100ms;
 // A call that lasts longer cannot keep the other readers of its file waiting, whose own timeout follows.
 constexpr Duration kMaxCallDuration = timeouts::kRecallProgressTimeout;
+// A stalled call must not make an upgrade fail, which it does after twice this time.
+constexpr Duration kMaxUpgradeDelay = 5s;
+constexpr Duration kMaxCpuTimeBeforeSizeRead = 2ms;
 constexpr Duration kMinCheckInterval = 100us;
 constexpr Duration kMaxCheckInterval = 5ms;
 // Threads that have exited leave their calls behind.
@@ -38,13 +40,15 @@ std::optional<uint64_t> ReadCalls::get_fixed_size() const {
   return is_size_fixed_ && !calls_.empty() ? std::optional(tail_.size) : std::nullopt;
 }
 
-void ReadCalls::set_tail(FileTail tail) {
+void ReadCalls::set_tail(TailVersion tail) {
   tail_ = std::move(tail);
   ++tail_id_;
   is_size_fixed_ = true;
 }
 
-Task<std::shared_ptr<void>> ReadCalls::lock_exclusively() {
+void ReadCalls::update_tail_block(Buffer block) { tail_.block.emplace().set(std::move(block)); }
+
+Task<std::shared_ptr<void>> ReadCalls::lock_exclusively(uint64_t size) {
   // Otherwise a stream of changes would outdate each tail before its call is admitted.
   const TimePoint admission_deadline = get_time() + kMaxChangeDelay;
   const uint64_t admission_count = finished_admission_count_;
@@ -56,10 +60,16 @@ Task<std::shared_ptr<void>> ReadCalls::lock_exclusively() {
     --self->exclusive_lock_count_;
     self->changed_.notify_all();
   });
-  if (!get_fixed_size()) co_return lock;
-  const std::shared_ptr<void> checks = begin_checks();
-  const TimePoint deadline = get_time() + kMaxChangeDelay;
-  while (get_fixed_size() && co_await changed_.wait_until(deadline)) {
+  const std::shared_ptr<void> checks = get_fixed_size() && depends_on_size(size) ? begin_checks() : nullptr;
+  const TimePoint start_time = get_time();
+  // A starved call would begin under a size for which there is no tail. It waits for nobody.
+  const auto is_starting = [&](const auto& entry) {
+    return entry.second.has_reply && !entry.second.has_read_size && depends_on_size(entry.second, size);
+  };
+  while (get_fixed_size() && depends_on_size(size)) {
+    const Duration timeout = std::ranges::any_of(calls_, is_starting) ? kMaxCallDuration : kMaxChangeDelay;
+    if (get_time() >= start_time + timeout) break;
+    co_await changed_.wait_until(start_time + timeout);
   }
   is_size_fixed_ = false;
   co_return lock;
@@ -78,28 +88,32 @@ Task<> ReadCalls::wait_until_unlocked() {
   while (is_locked_exclusively()) co_await changed_.wait();
 }
 
-std::shared_ptr<void> ReadCalls::add_call(pid_t thread, FileHandle handle, FileTail tail) {
+std::shared_ptr<void> ReadCalls::add_call(pid_t thread, FileHandle handle, uint64_t end) {
   if ((calls_.size() + 1) % kPruningInterval == 0) {
     std::erase_if(
         calls_, [](const auto& entry) { return get_thread_status(entry.first).state == ThreadStatus::State::kExited; });
   }
   // The thread waits for the reply, so its process cannot be replacing its program, which would block this.
-  calls_[thread] = {
-      .id = ++last_call_id_, .handle = handle, .read_count = get_finished_read_count(thread), .initial_cpu_time = {}};
-  set_tail(std::move(tail));
+  calls_[thread] = {.id = ++last_call_id_,
+                    .handle = handle,
+                    .end = end,
+                    .read_count = get_finished_read_count(thread),
+                    .initial_cpu_time = {}};
   return {nullptr, [self = shared_from_this(), thread, id = last_call_id_](void*) {
             if (Call* call = self->find_call(thread, id)) call->has_reply = true;
           }};
 }
 
 void ReadCalls::remove_call(pid_t thread) {
-  if (calls_.erase(thread) == 0 || !calls_.empty()) return;
+  if (calls_.erase(thread) == 0) return;
+  changed_.notify_all();
+  if (!calls_.empty()) return;
   tail_ = {};
   ++tail_id_;
-  changed_.notify_all();
 }
 
 void ReadCalls::remove_calls_of_handle(FileHandle handle) {
+  fetched_block.reset();
   for (auto next = calls_.begin(); next != calls_.end();) {
     if (const auto& [thread, call] = *next++; call.handle == handle) remove_call(thread);
   }
@@ -114,20 +128,43 @@ std::shared_ptr<void> ReadCalls::record_page_request(pid_t thread) {
           }};
 }
 
-Task<> ReadCalls::wait_until_empty() {
-  const std::shared_ptr<void> checks = begin_checks();
-  const TimePoint deadline = get_time() + kMaxCallDuration;
-  while (!calls_.empty() && co_await changed_.wait_until(deadline)) {
-  }
-  while (!calls_.empty()) remove_call(calls_.begin()->first);
+bool ReadCalls::has_recent_call() const {
+  return std::ranges::any_of(calls_,
+                             [](const auto& entry) { return get_time() < entry.second.start_time + kMaxUpgradeDelay; });
 }
 
-Task<> ReadCalls::wait_until_empty_or_blocked() {
+Task<> ReadCalls::wait_until_independent(uint64_t size) {
+  const std::shared_ptr<void> checks = begin_checks();
+  const TimePoint deadline = get_time() + kMaxCallDuration;
+  while (depends_on_size(size)) {
+    if (co_await changed_.wait_until(deadline)) continue;
+    while (!calls_.empty()) remove_call(calls_.begin()->first);
+  }
+}
+
+Task<> ReadCalls::wait_until_independent_or_blocked(std::function<bool()> may_wait_for_caller) {
+  const uint64_t check_count = started_check_count_;
+  const std::shared_ptr<void> checks = begin_checks();
+  const TimePoint deadline = get_time() + kMaxCallDuration;
+  while (depends_on_size() && !(finished_check_number_ > check_count && has_blocked_call_ && may_wait_for_caller()) &&
+         co_await changed_.wait_until(deadline)) {
+  }
+}
+
+Task<> ReadCalls::remove_ended_calls() {
   const uint64_t check_count = started_check_count_;
   const std::shared_ptr<void> checks = begin_checks();
   const TimePoint deadline = get_time() + kMaxChangeDelay;
-  while (!calls_.empty() && last_blocked_check_number_ <= check_count && co_await changed_.wait_until(deadline)) {
+  while (!calls_.empty() && finished_check_number_ <= check_count && co_await changed_.wait_until(deadline)) {
   }
+}
+
+bool ReadCalls::depends_on_size(const Call& call, uint64_t size) const {
+  return call.end > align_down(std::min(size, tail_.size), kBlockSize);
+}
+
+bool ReadCalls::depends_on_size(uint64_t size) const {
+  return std::ranges::any_of(calls_, [&](const auto& entry) { return depends_on_size(entry.second, size); });
 }
 
 ReadCalls::Call* ReadCalls::find_call(pid_t thread, uint64_t id) {
@@ -147,25 +184,28 @@ Task<> ReadCalls::check_calls_periodically() {
     const uint64_t check_number = ++started_check_count_;
     bool has_blocked_call = false;
     for (const auto& [thread, call] : std::map(calls_)) {
-      const bool is_runnable = get_thread_status(thread).state == ThreadStatus::State::kRunnable;
-      if (call.has_reply && co_await has_call_ended(thread, call)) {
+      const ThreadStatus status = get_thread_status(thread);
+      if (call.has_reply && co_await has_call_ended(thread, call, status)) {
         if (find_call(thread, call.id) != nullptr) remove_call(thread);
-      } else {
-        has_blocked_call |= !is_runnable;
+      } else if (status.state != ThreadStatus::State::kRunnable) {
+        has_blocked_call |= depends_on_size(call, tail_.size);
       }
     }
-    if (has_blocked_call) {
-      last_blocked_check_number_ = check_number;
-      changed_.notify_all();
-    }
+    finished_check_number_ = check_number;
+    has_blocked_call_ = has_blocked_call;
+    changed_.notify_all();
     co_await sleep_for(interval);
   }
 }
 
-Task<bool> ReadCalls::has_call_ended(pid_t thread, Call call) {
+Task<bool> ReadCalls::has_call_ended(pid_t thread, Call call, ThreadStatus status) {
   using enum ThreadStatus::State;
-  const ThreadStatus status = get_thread_status(thread);
-  if (status.state == kExited) co_return true;
+  Call* current = find_call(thread, call.id);
+  if (current == nullptr || status.state == kExited) co_return true;
+  if (status.state == kRunnable && !current->initial_cpu_time) current->initial_cpu_time = status.cpu_time;
+  const Duration cpu_time = status.cpu_time - current->initial_cpu_time.value_or(status.cpu_time);
+  current->has_read_size |=
+      !status.is_runnable_with_cpu_time() || cpu_time > kMaxCpuTimeBeforeSizeRead || call.started_request_count > 0;
   const auto has_ended = std::make_shared<std::optional<bool>>();
   co_await notifier_.run_function([has_ended, thread, inode = inode_, read_count = call.read_count] {
     *has_ended = inspect_call_end(thread, inode, read_count);
@@ -173,12 +213,10 @@ Task<bool> ReadCalls::has_call_ended(pid_t thread, Call call) {
   if (*has_ended) co_return **has_ended;
   // A call sleeps interruptibly only for its own READ, which can still be in the kernel's queue.
   if (status.state == kSleeping) co_await channel_.wait_for_queued_requests(inode_);
-  Call* current = find_call(thread, call.id);
+  current = find_call(thread, call.id);
   if (current == nullptr) co_return true;
   if (status.state == kSleeping) co_return current->started_request_count == call.finished_request_count;
-  if (status.state != kRunnable) co_return false;
-  if (!current->initial_cpu_time) current->initial_cpu_time = status.cpu_time;
-  co_return status.cpu_time - *current->initial_cpu_time > get_max_cpu_time(tail_.size);
+  co_return status.state == kRunnable&& cpu_time > get_max_cpu_time(tail_.size);
 }
 
 }  // namespace dcfs::fuse

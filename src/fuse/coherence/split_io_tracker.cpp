@@ -522,14 +522,15 @@ Task<bool> SplitIoTracker::is_blocked_outside_call(Key key, CallContinuation cal
       call.get_thread_status(call.thread_id).state != ThreadStatus::State::kUninterruptible) {
     co_return false;
   }
-  // The next part of a splice first drops the page of the split block, and so waits for a read of it.
+  // The next call, or the next part of a splice, first drops the page of the split block, and so waits for its read.
   const bool blocks_own_page =
       key.is_write &&
       std::any_of(page_reads_.lower_bound(key.inode), page_reads_.upper_bound(key.inode),
                   [&](const auto& read) { return read.second.overlaps(entry->second->range_lock.range); });
   const WaitSite site =
       co_await run_on_worker(inspection_workers_, [call] { return call.get_wait_site(call.thread_id); });
-  co_return site == WaitSite::kPageFault || (site == WaitSite::kSplice && blocks_own_page);
+  co_return site == WaitSite::kPageFault ||
+      ((site == WaitSite::kSplice || site == WaitSite::kPageInvalidation) && blocks_own_page);
 }
 
 Task<> SplitIoTracker::erase_split_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length) {

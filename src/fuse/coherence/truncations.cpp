@@ -24,7 +24,7 @@ Task<> Truncations::prepare(InodeId inode, pid_t thread) {
   if (!sizes_.get_size(inode) || !co_await may_be_truncating(thread, inspection_workers_)) co_return;
   std::shared_ptr<void> block;
   if (read_calls) {
-    block = co_await read_calls->lock_exclusively();
+    block = co_await read_calls->lock_exclusively(/*size=*/0);
   } else {
     block = file_system_.block_writable_pages(inode);
     co_await file_system_.write_back_pages(inode);

@@ -11,6 +11,7 @@
 #include "fuse/operations/authorizer.h"
 #include "fuse/operations/range_copy.h"
 #include "fuse/procfs/thread_inspection.h"
+#include "fuse/transport/block_mount.h"
 #include "fuse/transport/notifications.h"
 
 namespace dcfs::fuse {
@@ -111,7 +112,9 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   // A read through the page cache can combine a page with the size of another version. But before Linux 6.6, a shared
   // mapping fails with direct_io. Each other one drops all pages, which a program keeps: only execve(2) reads it.
   const bool prefers_page_cache = flags.is_executed || !channel_.can_map_direct_io_files();
-  file.direct_io = flags.is_writable || flags.is_direct || !prefers_page_cache;
+  // CachedReads cannot follow the threads outside the PID namespace.
+  const bool is_reader_invisible = request.get_caller().pid == 0 && !flags.is_executed && is_kernel_at_least("6.6");
+  file.direct_io = flags.is_writable || flags.is_direct || !prefers_page_cache || is_reader_invisible;
   file.keep_cache = true;
   // The request may be cancelled, or the kernel may no longer wait for the reply.
   const client::ScopeExit close_if_unused([this, handle] {

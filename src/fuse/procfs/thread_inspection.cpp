@@ -267,7 +267,17 @@ WaitSite get_wait_site(uint64_t thread_id) {
   if (!call.is_ok()) return WaitSite::kUnknown;
   // Only the stack pointer and the program counter follow that number, and a worker of io_uring has none.
   if (call->number == -1) return call->arguments[1] != 0 ? WaitSite::kPageFault : WaitSite::kUnknown;
-  return call->is_splice() ? WaitSite::kSplice : WaitSite::kUnknown;
+  if (call->is_splice()) return WaitSite::kSplice;
+  const bool drops_pages = find_field(read_thread_file(thread_id, "stack"), "invalidate_inode_pages2") != nullptr;
+  return drops_pages ? WaitSite::kPageInvalidation : WaitSite::kUnknown;
+}
+
+// The last frame is the thread's entry to the kernel. On x86, those of interrupts and exceptions start with "asm_".
+bool is_preempted_outside_call(uint64_t thread_id) {
+  const std::string stack = read_thread_file(thread_id, "stack");
+  const size_t last_frame = stack.rfind("] ");
+  return find_field(stack, "exit_to_user_mode") != nullptr ||
+         (last_frame != std::string::npos && stack.substr(last_frame).starts_with("] asm_"));
 }
 
 Result<TransferCall> get_transfer_call(uint64_t thread_id) {

@@ -96,8 +96,9 @@ struct SystemCall {
 // Where a thread sleeps.
 enum class WaitSite : uint8_t {
   kUnknown,
-  kPageFault,  // Outside any system call.
-  kSplice,     // sendfile(2), splice(2) or copy_file_range(2).
+  kPageFault,         // Outside any system call.
+  kSplice,            // sendfile(2), splice(2) or copy_file_range(2).
+  kPageInvalidation,  // A write drops its pages before its first request and after its last.
 };
 
 inline constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
@@ -130,6 +131,8 @@ std::optional<uint64_t> get_finished_read_count(uint64_t thread_id);
 // Like get_system_call(), with an error for a call of another family.
 Result<TransferCall> get_transfer_call(uint64_t thread_id);
 WaitSite get_wait_site(uint64_t thread_id);
+// True if the thread waits for a processor outside any system call. It needs CAP_SYS_ADMIN.
+bool is_preempted_outside_call(uint64_t thread_id);
 // True if the thread sleeps in fcntl(2) with F_OFD_SETLK or F_OFD_SETLKW.
 bool is_in_description_lock_call(uint64_t thread_id);
 // Copies `segments` of the thread's memory to `target`. Returns false unless all are readable.

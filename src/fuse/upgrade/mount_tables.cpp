@@ -20,7 +20,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
                                       (channel.sent_barrier_count_ - channel.received_barrier_count_);
     size_t call_count = state.split_io_tracker.splits_.size() + state.truncations.preparations_.size();
     for (const auto& [handle, file] : server.files_.value().open_files_) call_count += file.flushes.get_task_count();
-    call_count += state.sizes.page_discards_.get_call_count();
+    call_count += state.sizes.page_discards_.get_call_count() + state.sizes.check_recent_read_calls();
     // A timer ends those that no handle owns.
     for (const auto& [caller, part] : state.split_io_tracker.failed_parts_) call_count += part.handle == 0 ? 1 : 0;
     if (request_count + notification_count + call_count == 0) return {};
@@ -28,8 +28,10 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
                       request_count, notification_count, call_count);
   }
 
-  static bool is_call_in_progress(const RequestServer& server, InodeId inode, uint32_t thread_id) {
+  static bool is_call_in_progress(const RequestServer& server, InodeId inode, uint32_t thread_id, bool is_read) {
     const MountState& state = server.state_.value();
+    if (const auto reads = state.sizes.find_read_calls(inode); is_read && reads && reads->has_recent_call())
+      return true;
     const auto& split_calls = state.split_io_tracker.splits_;
     const auto call = split_calls.lower_bound({.inode = inode, .thread_id = thread_id});
     return (call != split_calls.end() && call->first.inode == inode && call->first.thread_id == thread_id) ||
@@ -337,7 +339,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
 Status check_tables_quiescent(RequestServer& server) { return StateSerializer::check_quiescent(server); }
 
 bool is_call_in_progress(const RequestServer& server, const fuse_in_header& request) {
-  return StateSerializer::is_call_in_progress(server, request.nodeid, request.pid);
+  return StateSerializer::is_call_in_progress(server, request.nodeid, request.pid, request.opcode == FUSE_READ);
 }
 
 std::shared_ptr<void> suspend_optional_notifications(RequestServer& server) {

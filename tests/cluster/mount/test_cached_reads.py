@@ -6,11 +6,12 @@ import mmap
 import multiprocessing
 import os
 import random
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MIB, REPOSITORY, run_dcfs
+from harness import DCFS, MIB, REPOSITORY, run_dcfs, wait_until
 from system_calls import (
     BLOCK_SIZE,
     LIBC,
@@ -22,8 +23,9 @@ from system_calls import (
 )
 from test_cached_sizes import get_cached_size
 from test_late_replies import PUNCH_MODE, check_reads_beside_extending_overwrites
-from test_mapping_races import requires_x86_64
-from test_mappings import repeat_for
+from test_mapping_races import repeat_in_child, requires_x86_64
+from test_mappings import repeat_for, run_concurrently
+from test_mount_privileges import NEW_PID_NAMESPACE
 
 pytestmark = [
     requires_root,
@@ -92,7 +94,7 @@ class ChangeHistory:
 
 def check_reads_beside_changes(reading_mount, changing_mounts, kinds, other_calls=()):
     path, history = reading_mount / "file", ChangeHistory(kinds)
-    path.touch()
+    (changing_mounts[0] / "file").touch()
     finished_count = multiprocessing.Value("q", 0, lock=False)
 
     def change_file():
@@ -144,21 +146,42 @@ def test_cached_reads_return_blocks_of_current_versions_beside_other_replies_wit
 
 
 @requires_x86_64
-@pytest.mark.parametrize("mount_index", [0, 1], ids=["local", "remote"])
-def test_cached_reads_return_blocks_of_current_versions_beside_writes_that_keep_their_range_locked(mounts, mount_index):
-    check_reads_beside_changes(mounts[0], [mounts[mount_index]], ["submit"])
+def test_asynchronous_appends_do_not_wait_for_a_timeout_beside_cached_reads(cluster):
+    path, record_size, record_count = cluster.mount() / "file", 3000, 40
+    path.touch()
+
+    def count_slow_appends():
+        slow_count = 0
+        with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor:
+            for _ in range(record_count):
+                start_time = time.monotonic()
+                assert transfer_asynchronously(descriptor, True, bytearray(b"x" * record_size), 0) == record_size
+                slow_count += time.monotonic() - start_time > 2  # The timeout of a range lock.
+        return slow_count
+
+    def read_until_complete():
+        with open_descriptor(path, os.O_RDONLY) as descriptor:
+            for _ in repeat_for(60):
+                data = os.pread(descriptor, MIB, 0)
+                assert data.count(0) == 0
+                if len(data) == record_size * record_count:
+                    break
+
+    assert run_concurrently(count_slow_appends, *[read_until_complete] * 3)[0] <= 1
 
 
-@pytest.mark.parametrize("mount_index", [0, 1], ids=["local", "remote"])
-@pytest.mark.parametrize("new_size", [MIB - 5000, MIB + 50, MIB + 5000])
-def test_a_stalled_cached_read_delays_no_change_and_ends_like_one_version(cluster, mounts, mount_index, new_size):
-    path, stalling_mount = mounts[0] / "file", cluster.mount()
-    old_data, new_data = b"o" * (MIB + 100), b"n" * new_size
+@requires_x86_64
+def test_cached_reads_return_blocks_of_current_versions_beside_writes_that_keep_their_range_locked(mounts):
+    check_reads_beside_changes(mounts[0], mounts[1:], ["submit"])
+
+
+def check_stalled_read(cluster, path, change_file, new_data):
+    """Calls `change_file` while a read of `path` waits for a page of its buffer."""
+    old_data, stalling_mount = b"o" * (MIB + 100), cluster.mount()
     path.write_bytes(old_data)
     (stalling_mount / "buffer").write_bytes(bytes(2 * MIB))
     with (
         open_descriptor(path, os.O_RDONLY) as reader,
-        open_descriptor(mounts[mount_index] / "file", os.O_WRONLY) as writer,
         open_descriptor(stalling_mount / "buffer", os.O_RDONLY) as descriptor,
         mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY) as buffer,
         ThreadPoolExecutor(1) as pool,
@@ -166,14 +189,84 @@ def test_a_stalled_cached_read_delays_no_change_and_ends_like_one_version(cluste
         with cluster.pause_mount(stalling_mount):
             read = pool.submit(os.preadv, reader, [buffer], 0)
             time.sleep(0.3)
-            if new_size < len(old_data):
-                os.ftruncate(writer, 0)
-            os.pwrite(writer, new_data, 0)
-            assert not read.done() and get_cached_size(reader) == new_size
+            change_file()
+            assert not read.done() and get_cached_size(reader) == len(new_data)
         data = buffer[: read.result()]
         for index in range(len(data) // BLOCK_SIZE + 1):
             assert get_block(data, index) in (get_block(old_data, index), get_block(new_data, index))
         assert os.pread(reader, 2 * MIB, 0) == new_data
+
+
+@pytest.mark.parametrize("mount_index", [0, 1], ids=["local", "remote"])
+@pytest.mark.parametrize("new_size", [MIB - 5000, MIB + 50, MIB + 5000])
+def test_a_stalled_cached_read_delays_no_change_and_ends_like_one_version(cluster, mounts, mount_index, new_size):
+    def rewrite_file():
+        with open_descriptor(mounts[mount_index] / "file", os.O_WRONLY) as writer:
+            if new_size < os.fstat(writer).st_size:
+                os.ftruncate(writer, 0)
+            os.pwrite(writer, b"n" * new_size, 0)
+
+    check_stalled_read(cluster, mounts[0] / "file", rewrite_file, b"n" * new_size)
+
+
+def test_an_upgrade_waits_for_a_cached_read(cluster, mounts):
+    new_data = b"n" * (MIB + 5000)
+
+    def upgrade_and_extend():
+        upgrade.stdin.close()
+        time.sleep(0.5)
+        with open_descriptor(mounts[1] / "file", os.O_WRONLY) as writer:
+            os.pwrite(writer, new_data, 0)
+
+    # A fork would wait for the stalled page fault.
+    command = ["sh", "-c", 'cat; exec "$0" mount --upgrade "$1"', DCFS, mounts[0]]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as upgrade:
+        check_stalled_read(cluster, mounts[0] / "file", upgrade_and_extend, new_data)
+    assert upgrade.returncode == 0
+
+
+def test_a_stalled_cached_read_keeps_a_deleted_last_block_and_delays_no_read_before_it(cluster, mounts):
+    new_data = b"n" * (MIB + 5000)
+
+    def rewrite_and_read():
+        with open_descriptor(mounts[1] / "file", os.O_WRONLY) as writer:
+            os.pwrite(writer, new_data, 0)
+        start_time = time.monotonic()
+        with open_descriptor(mounts[0] / "file", os.O_RDONLY) as reader:
+            assert os.pread(reader, 10, 0) == new_data[:10]
+        assert time.monotonic() - start_time < 15  # A call counts for 20 s.
+        time.sleep(0.5)  # The servers delete the old stripe.
+
+    check_stalled_read(cluster, mounts[0] / "file", rewrite_and_read, new_data)
+
+
+def test_a_process_that_computes_after_a_seek_makes_no_mapping_stale(mounts):
+    path, size = mounts[0] / "file", 1024 * MIB + 100
+    with open_descriptor(mounts[1] / "file", os.O_CREAT | os.O_WRONLY) as writer:
+        os.pwrite(writer, b"o", size - 1)
+        has_sought = multiprocessing.Value("b", 0, lock=False)
+
+        def seek_once():
+            if not has_sought.value:
+                has_sought.value = os.lseek(reader, 0, os.SEEK_END) == size
+
+        with (
+            open_descriptor(path, os.O_RDONLY) as reader,
+            mmap.mmap(reader, 0, prot=mmap.PROT_READ) as mapping,
+            repeat_in_child(seek_once),
+        ):
+            mapping.madvise(mmap.MADV_RANDOM)
+            wait_until(lambda: has_sought.value)
+            os.pwrite(writer, b"n", size - 1)
+            os.pwrite(writer, b"appended", size)
+            assert mapping[size - 1] == ord("n")
+
+
+def test_cached_reads_from_outside_the_pid_namespace_return_blocks_of_current_versions(cluster):
+    writing_mount = cluster.mount()
+    cluster.client_command = [*NEW_PID_NAMESPACE, DCFS]
+    cluster.mount_options.append("unprivileged")
+    check_reads_beside_changes(cluster.mount(), [writing_mount], ["overwrite"])
 
 
 def test_the_audit_workload_gets_no_wrong_answer_across_a_pause_and_an_upgrade(cluster, mounts, monkeypatch, tmp_path):

@@ -45,6 +45,18 @@ TEST_F(StarvedThreadTest, APaddedPageCountsAsUnusedOnlyAfterItsReaderHasRun) {
   EXPECT_GE(measure_wait(1ms, wait_for_reader), kStarvationDuration);
 }
 
+TEST_F(StarvedThreadTest, AReaderThatWasPreemptedOutsideItsCallDelaysNoRaise) {
+  caller_.files["stack"] = "[<0>] irqentry_exit+0x159/0x610\n[<0>] asm_sysvec_apic_timer_interrupt+0x16/0x20\n";
+  EXPECT_LT(measure_wait(1ms, wait_for_reader), 1s);
+}
+
+TEST_F(StarvedThreadTest, AReaderThatWasInterruptedInsideItsCallDelaysARaise) {
+  caller_.files["stack"] =
+      "[<0>] asm_sysvec_apic_timer_interrupt+0x16/0x20\n[<0>] filemap_splice_read+0x10/0x20\n"
+      "[<0>] entry_SYSCALL_64_after_hwframe+0x76/0x7e\n";
+  EXPECT_GE(measure_wait(1ms, wait_for_reader), kStarvationDuration);
+}
+
 TEST_F(StarvedThreadTest, AKernelWithoutProcessorTimesCausesNoEndlessWait) {
   EXPECT_LT(measure_wait(0ms, wait_for_reply), kStarvationDuration);
   EXPECT_LT(measure_wait(0ms, wait_for_reader), kStarvationDuration);
