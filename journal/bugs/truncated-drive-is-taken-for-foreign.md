@@ -3,5 +3,9 @@
 - **Found by** `dcfs bench faults`, and reproduced by a tester (a model).
 - **Symptom.** The drive stayed `out`, as holding foreign data, until `dcfs erase-drive`.
 - **Cause.** The server's own writes extended the file before the check of each second noticed. It then had pieces, no superblock, and another size than `drive_size`. A halved file with one damaged journal block was refused too.
-- **Fix.** With the manager's permission, a file below `drive_size` is formatted if it starts with only zeros and journal blocks, or with the superblock of a larger drive and no foreign signature. Treating every such file as dedicated was rejected: it would overwrite another program's file at that path.
-- **Tests.** `test_a_drive_file_that_is_truncated_during_writes_returns` and `test_a_truncated_drive_file_with_a_damaged_journal_block_returns`.
+- **Fix.** Before the server closes such a file, it empties it through its open descriptor, if it has written to it since the last successful check and the first block is zero.
+  A file below `drive_size` that starts with the superblock of a larger drive, and has no foreign signature, is formatted with the manager's permission.
+- **A regression**, found by a tester of the first fix (a model) before any release. That fix formatted every short file that started with only zeros and journal blocks, and so overwrote a sparse image at a drive's path.
+  Remembering the file's inode number was rejected, because file systems reuse it.
+- **Limit.** A server that is stopped within about 2 s of the truncation still takes the file for foreign data.
+- **Tests.** `test_a_drive_file_that_is_truncated_during_writes_returns`, `test_a_shorter_file_with_other_data_in_place_of_a_drive_is_kept` and `test_a_truncated_drive_file_with_a_damaged_journal_block_returns`.

@@ -13,6 +13,7 @@
 
 #include "common/files.h"
 #include "common/log.h"
+#include "drive/block_encoding.h"
 #include "drive/drive_file.h"
 #include "drive/io_ring.h"
 
@@ -75,6 +76,17 @@ class FileDevice final : public BlockDevice {
   }
   Status restore_size() override { return is_short_file() ? set_file_size(create_size_) : Status(); }
 
+  Task<Status> undo_writes_after_truncation() override {
+    if (is_block_device_ || !has_written_since_check_) co_return Status();
+    const Result<uint64_t> size = read_file_size();
+    if (!size.is_ok() || *size >= size_ || *size < kBlockSize) co_return Status();
+    DCFS_CO_RETURN_IF_ERROR(co_await sync());
+    const Buffer first_block = Buffer::allocate(kBlockSize);
+    DCFS_CO_RETURN_IF_ERROR(co_await read(0, first_block));
+    if (!is_zero(first_block) || ftruncate(descriptor_, 0) == 0) co_return Status();
+    co_return make_file_error(errno, "empty");
+  }
+
   Task<Status> read(uint64_t offset, Buffer destination) override {
     return transfer(FileOperation::Kind::kRead, offset, {std::move(destination)});
   }
@@ -102,7 +114,10 @@ class FileDevice final : public BlockDevice {
 
   Status check_identity() override {
     DCFS_ASSIGN_OR_RETURN(const uint64_t size, read_size());
-    if (size >= size_) return {};
+    if (size >= size_) {
+      has_written_since_check_ = false;
+      return {};
+    }
     return make_error(ErrorCode::kIoError, "the size of the drive {} changed from {} to {} bytes", path_.native(),
                       size_, size);
   }
@@ -222,6 +237,7 @@ class FileDevice final : public BlockDevice {
     for (uint64_t position = 0; position < length;) {
       const int64_t result =
           co_await execute(make_transfer(kind, offset + position, slice_chain(buffers, position, length - position)));
+      has_written_since_check_ |= kind == FileOperation::Kind::kWrite;
       if (result < 0) {
         const Status error = make_file_error(static_cast<int>(-result), action);
         const bool lacks_space = kind == FileOperation::Kind::kWrite && (result == -ENOSPC || result == -EDQUOT);
@@ -247,6 +263,7 @@ class FileDevice final : public BlockDevice {
   bool is_dedicated_ = false;
   FileAllocation allocation_ = FileAllocation::kSparse;
   bool has_allocation_failed_ = false;
+  bool has_written_since_check_ = false;  // Since check_identity() last succeeded.
   std::vector<std::shared_ptr<FileOperation>> cancelled_operations_;
 };
 

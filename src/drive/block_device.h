@@ -48,6 +48,9 @@ class BlockDevice {
   virtual bool has_allocation_failed() const { return false; }
   // Returns nothing unless a write can lack space, and the limit is known.
   virtual std::optional<SparseSpace> measure_sparse_space() const { return std::nullopt; }
+  // Empties a file that has lost its first block to a truncation, and that this device's writes have extended again.
+  // Once it is closed, nothing would tell those writes from another program's data.
+  virtual Task<Status> undo_writes_after_truncation() { co_return Status(); }
   // Extends a regular file that is shorter than the `create_size` of open_block_device(), as after a truncation.
   virtual Status restore_size() { return {}; }
 };

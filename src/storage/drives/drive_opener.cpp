@@ -142,11 +142,10 @@ Task<DriveState> claim_and_load_drive(Probe& probe, const StorageOptions& option
   co_return state;
 }
 
-// An I/O error or a timeout says nothing about the contents. Writes that follow a truncation leave a short file with
-// pieces and no superblock, which PieceStore::check_for_foreign_data() tells from another program's.
+// An I/O error or a timeout says nothing about the contents.
 bool has_unusable_contents(const Probe& probe, const Status& failure) {
   return probe.is_blank() || failure.get_code() == ErrorCode::kCorruption ||
-         (probe.has_foreign_data() && (probe.device->is_dedicated() || probe.device->is_short_file()));
+         (probe.has_foreign_data() && probe.device->is_dedicated());
 }
 
 // A drive that is left out counts as failed, and its DriveSet loads it in the background.

@@ -247,6 +247,8 @@ Task<bool> DriveSet::close_drive(uint32_t index, bool is_loss_confirmed) {
   DriveState& state = states_.at(index);
   if (!(is_loss_confirmed && is_expendable(index)) && co_await state.drive->is_only_readable()) co_return false;
   if (state.drive->is_replaced()) state.format_id = 0;
+  // After a failure the file counts as foreign data, which the next attempt to open it reports.
+  std::ignore = co_await state.drive->undo_writes_after_truncation();
   // The device is opened exclusively, so the old handle has to be closed first.
   const std::weak_ptr<LocalDrive> old_drive = std::exchange(state.drive, nullptr);
   while (!old_drive.expired()) co_await sleep_for(kReleasePollInterval);

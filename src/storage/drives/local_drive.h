@@ -33,6 +33,8 @@ class LocalDrive {
 
   // For a failed drive. True if its path names another file now.
   bool is_replaced() { return device_->check_identity().get_code() == ErrorCode::kAlreadyExists; }
+  // For a failed drive. As in BlockDevice.
+  Task<Status> undo_writes_after_truncation() { return device_->undo_writes_after_truncation(); }
   // For a failed drive. True if it still serves reads, and could not be opened again once it is closed.
   Task<bool> is_only_readable();
 

@@ -103,12 +103,14 @@ def test_a_truncated_drive_file_with_a_damaged_journal_block_returns(cluster):
     wait_for_reformat(cluster, drive)
 
 
-def test_a_shorter_file_with_other_data_in_place_of_a_drive_is_kept(cluster):
+@pytest.mark.parametrize("header", [b"", b"header"])
+@pytest.mark.parametrize("data_offset", [4 * KIB, 8 * MIB])
+def test_a_shorter_file_with_other_data_in_place_of_a_drive_is_kept(cluster, header, data_offset):
     drive = Path(cluster.get_servers()[0]["drives"][0])
-    data = make_data(DRIVE_SIZE // 4, seed=1)
+    data = header.ljust(data_offset, b"\0") + make_data(DRIVE_SIZE // 4, seed=1)
     drive.with_name("other").write_bytes(data)
     drive.with_name("other").replace(drive)
-    wait_until(lambda: "cannot be reformatted" in get_log(cluster, 0))
+    wait_until(lambda: "reformatted" in get_log(cluster, 0))
     assert drive.read_bytes() == data
 
 
