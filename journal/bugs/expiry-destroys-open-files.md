@@ -6,5 +6,8 @@
 - **Fix.** Such a session is silent like any other, so it loses its locks and leases when they are needed. Once it is absent, it still keeps the files of its last list, until 5 minutes after an extension, or a revocation.
   It keeps no other file for longer than a crashed client does, because a credential may stay expired for good. A wait for a lock returns the shard's refusal: the client has given up the session of that request.
 - **Cost.** Deleted files that were open keep their space until the credential is extended or revoked. After a failover in the first 5 minutes, the shard cannot tell the cached files from the open ones, and keeps both.
-- **Limit.** A file that was opened after the last renewal, within 0.5 s of the expiry, is kept for 5 minutes.
+- **Second fix.** A tester (a model) lost the file if the leader changed before it had logged the session's list, as in each recovery. Such a session now keeps the orphans in its credential's volumes that it has kept for its first 5 minutes.
+  The placeholder of a recovery keeps its orphans while any credential is suspended. Tests: `AnExpiredCredentialKeepsItsUnlinkedFileIfTheLeaderChangesAtTheExpiry`, `ASuspendedCredentialKeepsItsUnlinkedFileAfterARestore`.
+- **Open (L91).** After those 5 minutes, a deletion destroys an open file that no list names: any such file after that change of leader, and otherwise one that was opened within 0.5 s of the expiry.
+  Keeping every older file would let a forgotten credential fill the cluster. The client would have to send its list with a refused key.
 - **Tests.** `CredentialTest`: `AnExpiredCredentialKeepsOnlyItsOpenFilesUntilItIsExtended`, `TheRevocationOfAnExpiredCredentialFreesItsOpenFiles` and `AnExpiryEndsAWaitForALockAndReleasesTheHeldLocks`.

@@ -259,11 +259,11 @@ Task<Result<CreatedFile>> FileSystem::create_file(InodeId directory, std::string
 }
 
 Task<Result<proto::Attributes>> FileSystem::create_complete_file(InodeId directory, std::string name, NewInode inode,
-                                                                 Buffer data, bool is_data_borrowed) {
+                                                                 Buffer data, DataLoader load_data) {
   Components& parts = *components_;
   return client::create_complete_file({parts.sessions, parts.metadata, parts.stripe_ids, parts.write_scheduler},
-                                      directory, std::move(name), std::move(inode), std::move(data), is_data_borrowed,
-                                      parts.make_guard({}));
+                                      directory, std::move(name), std::move(inode), std::move(data),
+                                      std::move(load_data), parts.make_guard({}));
 }
 
 Task<Result<FileHandle>> FileSystem::open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions,

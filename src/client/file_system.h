@@ -97,9 +97,9 @@ class FileSystem {
   Task<Result<CreatedFile>> create_file(InodeId directory, std::string name, NewInode inode, OpenFlags flags,
                                         Caller caller = {});
   // Stores `data`, and then creates a regular file with it in one log entry. Returns kUnsupported below feature
-  // level 4. `is_data_borrowed` is as in FileWriteOptions.
+  // level 4.
   Task<Result<proto::Attributes>> create_complete_file(InodeId directory, std::string name, NewInode inode, Buffer data,
-                                                       bool is_data_borrowed = false);
+                                                       DataLoader load_data = {});
   // Returns kStaleInode if the file was unlinked and this client does not have it open. `preconditions` apply to the
   // truncation.
   Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions = {},

@@ -31,10 +31,10 @@ int record_error(int error_number, std::string_view message) {
 
 // Runs the Task that `function` returns for the client's PathOperations. An error names `path`.
 template <typename Function>
-auto run_on_path(dcfs_client* client, const char* path, Function function)
+auto run_on_path(dcfs_client* client, const char* path, Function function, library::WritePayload* payload = nullptr)
     -> decltype(client->connection->run_path_task(function)) {
   DCFS_RETURN_IF_ERROR(check_pointer(path, "path"));
-  auto result = client->connection->run_path_task(function);
+  auto result = client->connection->run_path_task(function, payload);
   if (!result.is_ok()) return result.get_status().add_context(path);
   return result;
 }
@@ -153,10 +153,10 @@ int dcfs_write_file(dcfs_client* client, const char* path, const void* data, siz
     // A write can clear the set-id bits.
     if (length <= kMaxCompleteFileSize && (mode & (S_ISUID | S_ISGID)) == 0) {
       library::WritePayload payload(client->connection->get_copy_budget(), bytes);
-      DCFS_ASSIGN_OR_RETURN(const bool is_created, run_on_path(client, path, [&](PathOperations& paths) {
-                              return paths.try_create_complete_file(path, mode, payload.get_data(),
-                                                                    payload.is_borrowed());
-                            }));
+      const auto create_file = [&](PathOperations& paths) {
+        return paths.try_create_complete_file(path, mode, payload.get_data(), payload.make_loader());
+      };
+      DCFS_ASSIGN_OR_RETURN(const bool is_created, run_on_path(client, path, create_file, &payload));
       if (is_created) return {};
     }
     flags |= O_WRONLY | O_CREAT | O_TRUNC;

@@ -18,6 +18,7 @@
 #include "common/descriptor_limit.h"
 #include "common/log.h"
 #include "common/scope_exit.h"
+#include "common/timeouts.h"
 #include "library/heap_exhaustion.h"
 #include "runtime/tcp/socket_address.h"
 
@@ -258,18 +259,35 @@ void Connection::remove_shutdown_handler(const void* owner) {
   shutdown_handlers_.erase(owner);
 }
 
-bool Connection::try_complete_task(Task<> task) {
+void Connection::post_reliably(const std::function<void()>& function) {
+  while (true) {
+    try {
+      return post(function);
+    } catch (const std::bad_alloc&) {
+      std::this_thread::sleep_for(timeouts::kRetryDelay);
+    }
+  }
+}
+
+bool Connection::try_complete_task(Task<> task, WritePayload* payload) {
   // The future also becomes ready if the promise is destroyed, with the posted function or with the cancelled task.
   using Promise = std::shared_ptr<std::promise<void>>;
-  const auto run = [](Task<> inner, bool* is_complete, Promise finished) -> Task<> {
+  const auto run = [](Task<> inner, bool* is_complete, Promise finished, std::shared_ptr<void> copy_request) -> Task<> {
     co_await Task<>(std::move(inner));
+    copy_request.reset();
     *is_complete = true;
     finished->set_value();
   };
   bool is_complete = false;
   auto promise = std::make_shared<std::promise<void>>();
   const std::future<void> future = promise->get_future();
-  post([&, promise = std::move(promise)] { calls_.spawn(run(std::move(task), &is_complete, promise)); });
+  post(
+      [&, promise = std::move(promise), copy_request = payload != nullptr ? payload->begin_call() : nullptr]() mutable {
+        calls_.spawn(run(std::move(task), &is_complete, promise, std::move(copy_request)));
+      });
+  if (payload != nullptr) {
+    if (const std::function<void()> on_copied = payload->serve_copy()) post_reliably(on_copied);
+  }
   future.wait();
   return is_complete;
 }

@@ -38,17 +38,18 @@ class Connection {
   void remove_shutdown_handler(const void* owner);
 
   // Runs the Task that `function` returns for the FileSystem, and blocks until it has a result.
+  // Meanwhile it serves the copy of `payload`, if that is not null.
   template <typename Function>
-  auto run_task(Function function) {
-    return run_call([&] { return function(get_file_system()); });
+  auto run_task(Function function, WritePayload* payload = nullptr) {
+    return run_call([&] { return function(get_file_system()); }, payload);
   }
 
   // Runs a function of PathOperations on the event loop. It is repeated if the path changes while it is being resolved.
   template <typename Function>
-  auto run_path_task(Function function) {
+  auto run_path_task(Function function, WritePayload* payload = nullptr) {
     PathOperations operations = get_path_operations();
     for (int attempt = 1;; ++attempt) {
-      auto result = run_call([&] { return function(operations); });
+      auto result = run_call([&] { return function(operations); }, payload);
       if (result.get_code() == ErrorCode::kPreconditionFailed) continue;  // Another client's change has succeeded.
       if (result.get_code() != ErrorCode::kStaleInode || attempt >= kMaxPathAttemptCount) return result;
     }
@@ -61,13 +62,15 @@ class Connection {
   static void destroy(Connection* connection);
 
   template <typename Function>
-  auto run_call(Function function) -> decltype(function().await_resume()) {
+  auto run_call(Function function, WritePayload* payload = nullptr) -> decltype(function().await_resume()) {
     detail::TaskRunner<Function> runner(std::move(function));
-    if (!try_complete_task(runner.run())) return make_shutdown_error();
+    if (!try_complete_task(runner.run(), payload)) return make_shutdown_error();
     return runner.take_result();
   }
   // Returns false if disconnect_all() has cancelled `task`.
-  bool try_complete_task(Task<> task);
+  bool try_complete_task(Task<> task, WritePayload* payload);
+  // Like post(), but waits for memory instead of throwing.
+  void post_reliably(const std::function<void()>& function);
   void cancel_calls();
 
   const uint64_t process_generation_;

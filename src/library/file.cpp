@@ -93,10 +93,11 @@ Result<uint64_t> File::write_at(std::span<const uint8_t> data, int64_t offset) {
     // An append is atomic only if it is one request.
     const size_t length = flags_ & O_APPEND ? data.size() : get_part_size(position, data.size());
     WritePayload part(connection_->get_copy_budget(), data.first(length));
-    options.is_data_borrowed = part.is_borrowed();
-    DCFS_ASSIGN_OR_RETURN(const uint64_t written_offset, connection_->run_task([&](FileSystem& file_system) {
+    options.load_data = part.make_loader();
+    const auto write_part = [&](FileSystem& file_system) {
       return file_system.write(opened_.handle, position, std::move(part.get_data()), options);
-    }));
+    };
+    DCFS_ASSIGN_OR_RETURN(const uint64_t written_offset, connection_->run_task(write_part, &part));
     position = written_offset + length;
     data = data.subspan(length);
   }

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <span>
 
-#include "common/buffer.h"
+#include "client/types/file_types.h"
 
 namespace dcfs::library {
 
@@ -13,25 +14,38 @@ struct CopyBudget {
   std::atomic<uint64_t> used_bytes = 0;
 };
 
-// The data of one write. The calling thread copies it, unless that exceeds the budget. It then refers to the
-// application's memory, and the event loop copies it once the write is admitted.
+// The data of one write. The calling thread copies it: at once, or if that exceeds the budget, once the write has
+// memory. The event loop must never touch the application's pages, because a fault can wait for this client.
 class WritePayload {
  public:
-  // The event loop has no time to copy more.
-  static constexpr size_t kMaxBorrowedSize = 4 << 20;
-
   WritePayload(CopyBudget& budget, std::span<const uint8_t> bytes);
   WritePayload(const WritePayload&) = delete;
   WritePayload& operator=(const WritePayload&) = delete;
   ~WritePayload() { budget_.used_bytes -= charged_bytes_; }
 
+  // The arguments of the write.
   Buffer& get_data() { return data_; }
-  bool is_borrowed() const { return charged_bytes_ == 0; }
+  DataLoader make_loader();
+
+  // Returns an object that the write's task must own until it ends. Call serve_copy() once that task is posted.
+  std::shared_ptr<void> begin_call();
+  // Waits until the loader needs the copy or the task has ended. Returns a function that then has to run on the loop,
+  // or null.
+  std::function<void()> serve_copy();
 
  private:
+  Task<Buffer> load_data();
+
   CopyBudget& budget_;
+  const std::span<const uint8_t> bytes_;
   uint64_t charged_bytes_ = 0;
+  bool is_deferred_ = false;
   Buffer data_;
+  std::weak_ptr<std::promise<void>> request_;
+  std::future<void> requested_;
+  // The loop sets these two before it fulfils `request_`.
+  Buffer target_;
+  std::function<void()> on_copied_;
 };
 
 }  // namespace dcfs::library

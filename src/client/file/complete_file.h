@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/types/file_types.h"
 #include "client/write/write_pipeline.h"
 
 namespace dcfs::features {
@@ -13,7 +14,7 @@ namespace dcfs::client {
 
 // See FileSystem::create_complete_file().
 Task<Result<proto::Attributes>> create_complete_file(WriteContext context, InodeId directory, std::string name,
-                                                     NewInode inode, Buffer data, bool is_data_borrowed,
+                                                     NewInode inode, Buffer data, DataLoader load_data,
                                                      MutationGuard guard);
 
 }  // namespace dcfs::client

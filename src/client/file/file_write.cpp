@@ -64,7 +64,7 @@ Task<Result<uint64_t>> FileWrite::run(uint64_t offset, Buffer data, FileWriteOpt
   DCFS_CO_RETURN_IF_ERROR(check_writable());
   if (length == 0) co_return offset;
   DCFS_CO_RETURN_IF_ERROR(co_await reserve(length));
-  if (options.is_data_borrowed) data = Buffer::copy_from(data.get_span());
+  if (options.load_data) data = co_await options.load_data();
   std::optional<WritePipeline::StoredWrite> stored;
   if (is_append() && length > kMaxBufferedAppendSize) {
     DCFS_CO_ASSIGN_OR_RETURN(stored, co_await file_.pipeline.store_ahead(data, std::move(reservation_)));

@@ -139,7 +139,8 @@ Duration ShardSession::get_remaining_call_time(Timeout timeout) const {
 
 Status ShardSession::check_reachable(TimePoint start) const {
   // As in wait_for_renewal(), but a call that was waiting already when another timed out keeps its own timeout.
-  const Timeout timeout = start >= context_.last_timeout_time && follows_timeout(start)
+  const auto earlier = context_.recent_timeout_times.lower_bound(start - timeouts::kMinSilenceTimeout);
+  const Timeout timeout = earlier != context_.recent_timeout_times.end() && *earlier <= start && follows_timeout(start)
                               ? Timeout{start, timeouts::kFailoverTime, /*is_extensible=*/false}
                               : Timeout{start, kOperationTimeout};
   if (get_remaining_time(timeout, last_answer_time_) > 0s) return {};
@@ -481,6 +482,9 @@ void ShardSession::add_unlisted_open_inodes(proto::RequestHeader& header) const 
 
 Status ShardSession::record_timeout(const Status& cause) {
   context_.last_timeout_time = last_timeout_time_ = get_time();
+  std::set<TimePoint>& times = context_.recent_timeout_times;
+  times.erase(times.begin(), times.lower_bound(get_time() - timeouts::kCallTimeout));
+  times.insert(get_time());
   return make_unreachable_error(cause);
 }
 

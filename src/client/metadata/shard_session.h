@@ -72,7 +72,8 @@ struct SessionContext {
   StallDetector stall_detector;
   std::shared_ptr<RestartLog> restart_log = create_restart_log();
   mutable TimePoint last_timeout_time = TimePoint::min();  // Of a call to any shard.
-  bool is_pausing = false;                                 // See FileSystem::set_pausing().
+  mutable std::set<TimePoint> recent_timeout_times = {};
+  bool is_pausing = false;  // See FileSystem::set_pausing().
 };
 
 // Keeps a session with one shard: opens it on demand, renews it, receives its recalls, and closes it when it is idle.

@@ -94,13 +94,13 @@ Task<Result<OpenedFile>> PathOperations::create_file(const ResolvedPath& entry, 
 }
 
 Task<Result<bool>> PathOperations::try_create_complete_file(std::string_view path, uint32_t mode, Buffer data,
-                                                            bool is_data_borrowed) {
+                                                            DataLoader load_data) {
   DCFS_CO_ASSIGN_OR_RETURN(const ResolvedPath entry, co_await resolve(path, LastSymlink::kKeep));
   if (entry.inode || entry.has_trailing_slash) co_return false;
   DCFS_CO_RETURN_IF_ERROR(identity_.check_access(entry.directory, W_OK | X_OK));
   const auto created = co_await file_system_.create_complete_file(
       entry.directory.inode_id(), entry.name, identity_.make_new_inode(entry.directory, S_IFREG | (mode & ALLPERMS)),
-      std::move(data), is_data_borrowed);
+      std::move(data), std::move(load_data));
   if (created.get_code() == ErrorCode::kAlreadyExists || created.get_code() == ErrorCode::kUnsupported) co_return false;
   DCFS_CO_RETURN_IF_ERROR(created);
   co_return true;

@@ -24,7 +24,7 @@ class PathOperations {
   Task<Result<OpenedFile>> open_file(std::string_view path, int flags, uint32_t mode);
   // Creates a file with `data` in one step. Returns false if the name exists or the cluster lacks that feature.
   Task<Result<bool>> try_create_complete_file(std::string_view path, uint32_t mode, Buffer data,
-                                              bool is_data_borrowed = false);
+                                              DataLoader load_data = {});
   Task<Result<InodeId>> open_directory(std::string_view path);
 
   // Creates a directory, or a symbolic link to `symlink_target`.

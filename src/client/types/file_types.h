@@ -5,9 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "common/buffer.h"
 #include "common/ids.h"
 #include "common/units.h"
 #include "proto/metadata.pb.h"
+#include "runtime/async/task.h"
 
 namespace dcfs {
 
@@ -76,11 +78,14 @@ struct SizeEpoch {
   bool operator==(const SizeEpoch&) const = default;
 };
 
+// If it is set, the data of a write only gives its length. This returns the bytes, once the write has memory for them.
+using DataLoader = std::function<Task<Buffer>()>;
+
 struct FileWriteOptions {
   bool is_synchronous = false;     // Like the flag of the handle, for this write only.
   bool must_clear_set_id = false;  // The writer lacks CAP_FSETID.
   bool must_start_at_end = false;  // The write fails unless its offset equals the size of the file.
-  bool is_data_borrowed = false;   // The data is valid only during the call, and is copied once memory is available.
+  DataLoader load_data = {};
   // The epoch in which the kernel chose that offset. While it lasts, the write also succeeds if its whole range is a
   // hole: an append is then concurrent with all extensions beyond its offset, and is ordered before them.
   std::optional<SizeEpoch> offset_epoch = std::nullopt;

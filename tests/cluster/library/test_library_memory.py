@@ -1,6 +1,9 @@
 """The memory limit of libdcfs."""
 
+import contextlib
+import mmap
 import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -45,3 +48,30 @@ def test_writing_threads_stay_within_the_memory_limit(prepare_cluster, uses_writ
             with client.open(f"/{index}") as file:
                 assert file.read() == data
     assert growth < 160 * MIB
+
+
+def test_writes_from_mappings_of_the_clients_own_files_lose_nothing(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create()
+    limit_client_memory(cluster)
+    mount = cluster.mount()
+    with import_package().Client(cluster.config) as client, contextlib.ExitStack() as stack:
+        sources, mappings = [], []
+        for index in range(8):
+            client.write_file(f"/source{index}", b"a" * 4 * MIB)
+            sources.append(stack.enter_context(client.open_raw(f"/source{index}", os.O_RDWR)))
+            with open(mount / f"source{index}", "rb") as file:
+                mappings.append(stack.enter_context(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)))
+        barrier = threading.Barrier(len(sources))
+
+        def copy_file(index):
+            with client.open_raw(f"/target{index}", os.O_CREAT | os.O_WRONLY) as target:
+                # The page fault in the second write waits until this client has committed the first.
+                sources[index].pwrite(b"b", 0)
+                barrier.wait()
+                target.pwrite(mappings[index], 0)
+            sources[index].fsync()
+            return (mount / f"target{index}").read_bytes()[:2]
+
+        with ThreadPoolExecutor(len(sources)) as pool:
+            assert set(pool.map(copy_file, range(len(sources)))) == {b"ba"}

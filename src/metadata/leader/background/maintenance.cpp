@@ -4,6 +4,7 @@
 #include <ranges>
 #include <unordered_set>
 
+#include "cluster/team_credentials.h"
 #include "common/timeouts.h"
 #include "metadata/leader/background/deletion_sender.h"
 #include "metadata/leader/open_stripe_ids.h"
@@ -55,6 +56,8 @@ proto::ShardCommand make_purge(const Leadership& leadership) {
     if (leadership.sessions.is_absent(*session)) {
       if (!leadership.sessions.awaits_credential(*session)) continue;
       for (const InodeId inode_id : session->get_listed_inodes()) open_inode_ids.insert(inode_id);
+      if (session->renewal_number == 0 && session->last_untracked_inode_id != 0)
+        silent_sessions.push_back(session.get());
       continue;
     }
     open_inode_ids.insert(session->open_inode_ids.begin(), session->open_inode_ids.end());
@@ -235,10 +238,32 @@ Task<> revoke_leases_periodically(Leadership& leadership) {
   }
 }
 
+// If no leader has logged the list of a session that awaits its credential, the orphans in that credential's volumes
+// replace it. Keeping all older files instead could fill the cluster, because the credential may never be extended.
+void bound_unknown_open_inodes(Leadership& leadership) {
+  for (const auto& [session_id, session] : leadership.sessions.collect_irregular_sessions()) {
+    if (session->renewal_number != 0 || session->last_untracked_inode_id == 0 ||
+        !leadership.sessions.is_absent(*session) || !leadership.sessions.awaits_credential(*session)) {
+      continue;
+    }
+    const auto* credential = leadership.cluster.get_map().get_credentials().find(session->credential_id);
+    for (const auto& [inode_id, orphan] : leadership.orphans) {
+      if (!session->may_have_opened(inode_id, orphan)) continue;
+      const auto inode = read_inode(leadership.get_state(), inode_id);
+      if (credential == nullptr || !inode.is_ok() ||
+          check_grant(*credential, inode->attributes().volume_id(), /*is_write=*/false).is_ok()) {
+        session->exposures.emplace(inode_id, session->last_sent_mark);
+      }
+    }
+    session->last_untracked_inode_id = 0;
+  }
+}
+
 Task<> maintain_tables(Leadership& leadership) {
   while (true) {
     co_await sleep_for(kSessionCheckInterval);
     leadership.sessions.advance_absences(kSessionCheckInterval);
+    bound_unknown_open_inodes(leadership);
     close_absent_sessions(leadership);
     leadership.read_leases.trim();
     leadership.inode_placer.trim();

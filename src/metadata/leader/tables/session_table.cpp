@@ -75,6 +75,7 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
     session->host_name = record.host_name();
     session->credential_id = record.credential_id();
     session->opening_id = record.opening_id();
+    session->is_placeholder = record.is_placeholder();
     session->client_id = record.client_id();
     session_index_[session_id] = session;
     ids_by_opening_id_[session->opening_id] = session_id;
@@ -243,9 +244,14 @@ bool SessionTable::has_revoked_credential(const Session& session) const {
 }
 
 bool SessionTable::is_reversibly_denied(const Session& session) const {
-  if (session.credential_id == 0) return false;
+  if (session.credential_id == 0 && !session.is_placeholder) return false;
   // Without a map, the state is unknown.
-  if (cluster_.get_map().get_epoch() == 0) return true;
+  if (cluster_.get_map().get_epoch() == 0) return !session.is_placeholder;
+  // It stands for the clients of all credentials.
+  if (session.is_placeholder) {
+    return std::ranges::any_of(std::views::values(cluster_.get_map().get_credentials().get_records()),
+                               [](const auto& record) { return record.state() == proto::CredentialRecord::SUSPENDED; });
+  }
   const proto::CredentialRecord* credential = cluster_.get_map().get_credentials().find(session.credential_id);
   return credential != nullptr && (credential->state() == proto::CredentialRecord::EXPIRED ||
                                    credential->state() == proto::CredentialRecord::SUSPENDED);

@@ -70,6 +70,7 @@ struct Session {
   std::optional<size_t> renewal_slot_index;  // In its SessionTable, unless it is irregular.
   uint32_t running_renewal_count = 0;
   bool was_silent_before_renewal = false;
+  bool is_placeholder = false;
   bool is_closing = false;
   bool has_unfinished_closure = false;  // Its record is closing, and needs further commands.
   // While any of these is set, the next leader may not wait a whole term for this session, so it must not be renewed.

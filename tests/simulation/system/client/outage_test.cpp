@@ -91,6 +91,11 @@ TEST_P(OutageTest, ATruncationWithBufferedWritesSharesItsTimeoutWithThePreceding
     changes.set_size(1);
     co_return (co_await files.set_attributes(changes)).get_status();
   });
+  // This call times out while the truncation waits.
+  client.spawn([](FileSystem& files) -> Task<> {
+    co_await sleep_for(1s);
+    EXPECT_EQ((co_await files.lookup(kRootInode, "other")).get_code(), ErrorCode::kIoError);
+  });
   expect_results(EIO, 30s);
 
   // A later call has a timeout of its own.

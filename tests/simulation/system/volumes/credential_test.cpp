@@ -348,5 +348,37 @@ TEST_F(CredentialTest, ARefusedCreationKeepsNoStripe) {
   EXPECT_EQ(get_status().used_raw_bytes(), initial_bytes);
 }
 
+TEST_F(CredentialTest, AnExpiredCredentialKeepsItsUnlinkedFileIfTheLeaderChangesAtTheExpiry) {
+  write_file("/foreign/file", 1000);
+  SimulatedClient& team = add_team("team", {"own:ro"}, 1h);
+  const FileHandle handle = *cluster.run(team, [&] { return team.file_system->open(own_file, kReadOnly); });
+  remove_file("/own/file");
+  ASSERT_TRUE(update_team("team", /*revokes=*/false, 10s).is_ok());
+  const std::vector<ServerId> server_ids = list_running_servers();
+  crash_servers(server_ids);
+  run_for(10s);
+  team.process->pause();
+  start_servers(server_ids);
+  run_for(10s);
+  team.process->resume();
+  remove_file("/foreign/file");
+  run_for(330s);
+  EXPECT_EQ(get_unlinked_bytes(), 100'000);
+  ASSERT_TRUE(update_team("team", /*revokes=*/false, 1h).is_ok());
+  EXPECT_EQ(cluster.run(team, [&] { return team.file_system->read(handle, 0, 1); }).get_status().get_message(), "");
+}
+
+TEST_F(CredentialTest, ASuspendedCredentialKeepsItsUnlinkedFileAfterARestore) {
+  SimulatedClient& team = add_team("team", {"own:ro"});
+  const FileHandle handle = *cluster.run(team, [&] { return team.file_system->open(own_file, kReadOnly); });
+  remove_file("/own/file");
+  ASSERT_TRUE(back_up().is_ok());
+  erase_stores(list_running_servers(), "");
+  ASSERT_EQ(restore().get_message(), "");
+  run_for(330s);
+  ASSERT_TRUE(update_team("team", /*revokes=*/false).is_ok());
+  EXPECT_EQ(cluster.run(team, [&] { return team.file_system->read(handle, 0, 1); }).get_status().get_message(), "");
+}
+
 }  // namespace
 }  // namespace dcfs
