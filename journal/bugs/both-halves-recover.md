@@ -3,6 +3,6 @@
 - **Found by** a tester (a model).
 - **Symptom.** Eight servers split evenly, and each half ran `recover-quorum`, against the runbook. After the partition the recovered shards disagreed, and an unlink destroyed 8 of 30 files that had a second name.
 - **Cause.** A recovery only had to leave the others no quorum, which each half does.
-- **Fix.** At a tie, the half without the lowest witness id needs `--force`, unless a server of the other half refuses connections.
-- **Test.** `OnlyOneHalfOfAPartitionedClusterRecoversWithoutForce`.
+- **Fix.** At a tie, the half without the lowest witness id needs `--force`, unless a server of the other half refuses connections. The first version took any error of a connection for that, so a link that was down defeated it.
+- **Test.** `OnlyOneHalfOfAPartitionedClusterRecoversWithoutForce` and `AMissingRouteDoesNotShowThatAServerIsStopped`.
 - **Open.** A partition that rejects connections, or halves that run in turn, look like stopped servers.

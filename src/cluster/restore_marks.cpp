@@ -9,7 +9,8 @@
 namespace dcfs {
 namespace {
 
-constexpr size_t kFilterSize = 160;
+constexpr size_t kFilterSize = 64;
+constexpr int kMaxListedRevocationCount = 7;
 constexpr size_t kFilterHashCount = 4;
 
 struct FilterBit {
@@ -27,13 +28,27 @@ std::array<FilterBit, kFilterHashCount> list_filter_bits(uint64_t credential_id)
   return bits;
 }
 
+void add_revocation(uint32_t key_id, uint64_t epoch, proto::RestoreMarks& marks) {
+  auto& ids = *marks.mutable_revoked_key_ids();
+  auto& epochs = *marks.mutable_revocation_epochs();
+  if (std::ranges::count(ids, key_id) > 0) return;
+  const auto index = std::ranges::upper_bound(epochs, epoch) - epochs.begin();
+  ids.Add(key_id);
+  epochs.Add(epoch);
+  std::rotate(ids.begin() + index, ids.end() - 1, ids.end());
+  std::rotate(epochs.begin() + index, epochs.end() - 1, epochs.end());
+  if (ids.size() <= kMaxListedRevocationCount) return;
+  ids.erase(ids.begin());
+  epochs.erase(epochs.begin());
+}
+
 void add_credential(const proto::CredentialRecord& credential, proto::RestoreMarks& marks) {
-  const bool is_revoked = credential.state() == proto::CredentialRecord::REVOKED;
   marks.set_credential_epoch(std::max(marks.credential_epoch(), credential.epoch()));
   if (credential.id() == 0) {
     marks.set_shared_client_epoch(credential.epoch());
-    marks.set_is_shared_client_revoked(is_revoked);
-  } else if (is_revoked) {
+    marks.set_is_shared_client_revoked(credential.state() != proto::CredentialRecord::ACTIVE);
+  } else if (credential.state() == proto::CredentialRecord::REVOKED) {
+    add_revocation(static_cast<uint32_t>(credential.id()), credential.epoch(), marks);
     std::string& filter = *marks.mutable_revoked_key_filter();
     filter.resize(kFilterSize);
     for (const auto [byte_index, mask] : list_filter_bits(credential.id())) filter[byte_index] |= mask;
@@ -42,6 +57,8 @@ void add_credential(const proto::CredentialRecord& credential, proto::RestoreMar
 
 void merge_credentials(const proto::RestoreMarks& update, proto::RestoreMarks& marks) {
   marks.set_credential_epoch(std::max(marks.credential_epoch(), update.credential_epoch()));
+  for (int index = 0; index < std::min(update.revoked_key_ids_size(), update.revocation_epochs_size()); ++index)
+    add_revocation(update.revoked_key_ids(index), update.revocation_epochs(index), marks);
   if (update.shared_client_epoch() > marks.shared_client_epoch()) {
     marks.set_shared_client_epoch(update.shared_client_epoch());
     marks.set_is_shared_client_revoked(update.is_shared_client_revoked());
@@ -79,14 +96,17 @@ void merge_restore_marks(const proto::RestoreMarks& update, proto::RestoreMarks&
     if (client_ids.size() >= kMaxMarkedEvictionCount) client_ids.erase(client_ids.begin());
     client_ids.Add(id);
   }
-  if (update.has_backup() && update.backup().manager_log_index() >= marks.backup().manager_log_index())
+  if (update.has_backup() && update.backup().map_epoch() >= marks.backup().map_epoch())
     *marks.mutable_backup() = update.backup();
 }
 
 bool is_revoked_after(const proto::RestoreMarks& marks, uint64_t credential_id, uint64_t map_epoch) {
   if (credential_id == 0) return marks.is_shared_client_revoked() && marks.shared_client_epoch() > map_epoch;
+  if (std::ranges::count(marks.revoked_key_ids(), static_cast<uint32_t>(credential_id)) > 0) return true;
+  const bool may_be_unlisted =
+      marks.revocation_epochs_size() == kMaxListedRevocationCount && marks.revocation_epochs(0) > map_epoch;
   const std::string& filter = marks.revoked_key_filter();
-  return marks.credential_epoch() > map_epoch && filter.size() == kFilterSize &&
+  return may_be_unlisted && filter.size() == kFilterSize &&
          std::ranges::all_of(list_filter_bits(credential_id),
                              [&](FilterBit bit) { return (filter[bit.byte_index] & bit.mask) != 0; });
 }

@@ -20,8 +20,8 @@ proto::RestoreMarks make_credential_marks(const ClusterMap& map, uint64_t since_
 // above, so is the result.
 void merge_restore_marks(const proto::RestoreMarks& update, proto::RestoreMarks& marks);
 
-// True if `marks` are later than `map_epoch`, and show the credential as revoked. For a team credential, that is false
-// evidence with a probability of 0.02% after 40 revocations of others, and of 5% after 200.
+// For a credential that is valid at `map_epoch`: true if `marks` show that it was revoked. If 7 or more team
+// credentials were revoked since, a Bloom filter of all revocations decides, which can also be true for a valid one.
 bool is_revoked_after(const proto::RestoreMarks& marks, uint64_t credential_id, uint64_t map_epoch);
 // Returns nothing if `marks` have no backup of `shard`.
 std::optional<proto::LogPosition> find_backup_position(const proto::RestoreMarks& marks, ShardId shard);

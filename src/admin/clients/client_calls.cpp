@@ -2,6 +2,7 @@
 
 #include "admin/bootstrap.h"
 #include "admin/recovery/drive_marks.h"
+#include "cluster/generation.h"
 #include "common/timeouts.h"
 
 namespace dcfs {
@@ -85,7 +86,8 @@ Task<Result<std::vector<proto::InspectClient::File>>> list_client_files(ClusterC
 
 Task<Status> evict_client(ClusterClient& cluster, ClientId id) {
   DCFS_CO_RETURN_IF_ERROR(co_await require_client_identities(cluster));
-  DCFS_CO_RETURN_IF_ERROR(co_await check_client_exists(cluster, id));
+  // A recovery forgets the sessions, and may have lost the eviction of a client that is still silent.
+  if (!has_unchecked_recovery(cluster.get_map())) DCFS_CO_RETURN_IF_ERROR(co_await check_client_exists(cluster, id));
   for (const auto& response : co_await call_all_shards<proto::EvictClient>(cluster, id, kEvictionTimeout))
     DCFS_CO_RETURN_IF_ERROR(response.get_status().add_context("the eviction is incomplete, so repeat the command"));
   const Status marked = co_await recovery::mark_eviction(cluster, id);

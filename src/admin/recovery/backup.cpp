@@ -149,7 +149,7 @@ Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId c
                          "{} was not replaced, because {}: see `dcfs status`. The new backup is {}", path.string(),
                          unchecked_reason, output_path.string());
   }
-  const Status marked = co_await mark_backup(cluster, exports);
+  const Status marked = co_await mark_backup(cluster, exports, status.map_epoch());
   DCFS_CO_RETURN_IF_ERROR(marked.add_context("the backup is complete, but no data drive has recorded it"));
   if (!unchecked_reason.empty()) co_return summary;
   // The previous backup was the latest until now.

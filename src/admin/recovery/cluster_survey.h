@@ -102,6 +102,8 @@ class ClusterSurvey {
   std::map<RaftGroupId, uint64_t> min_terms_;  // From supersede_replicas().
 };
 
+// True if the host has answered that no process listens.
+bool is_connection_refused(const Status& status);
 // Returns an error if a disk error has stopped the server's replica of one of `raft_groups`, which may be intact.
 Status check_stopped_replicas(const ClusterSurvey::Server& server, const std::set<RaftGroupId>& raft_groups);
 // Asks the data endpoint of each server what its drives hold.

@@ -39,13 +39,13 @@ Task<Status> mark_eviction(ClusterClient& cluster, uint64_t client_id) {
   return store_marks(cluster, {std::move(marks)});
 }
 
-Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> exports) {
+Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> exports, uint64_t map_epoch) {
   std::vector<proto::RestoreMarks> variants;
   for (const RemoteExport& source : exports.subspan(1)) {
     const ShardId shard = get_shard_of_raft_group(source.raft_group);
     if (shard % kMaxMarkedShardCount == 0) {
       variants.push_back(make_restore_marks(cluster.get_map()));
-      variants.back().mutable_backup()->set_manager_log_index(exports.front().position.index());
+      variants.back().mutable_backup()->set_map_epoch(map_epoch);
       variants.back().mutable_backup()->set_first_shard_id(shard);
     }
     variants.back().mutable_backup()->add_terms(source.position.term());
@@ -61,11 +61,10 @@ SurveyedMarks collect_marks(const DriveSurveys& drives, const ClusterMap& map) {
     for (const proto::SurveyDrives::Drive& drive : survey.drives()) {
       const proto::RestoreMarks& marks = drive.restore_marks();
       if (!drive.has_restore_marks() || marks.init_id() != surveyed.credentials.init_id()) continue;
-      surveyed.is_empty = false;
       merge_restore_marks(marks, surveyed.credentials);
       surveyed.evicted_client_ids.insert(marks.evicted_client_ids().begin(), marks.evicted_client_ids().end());
       surveyed.may_omit_evictions |= marks.evicted_client_ids_size() >= kMaxMarkedEvictionCount;
-      surveyed.manager_log_index = std::max(surveyed.manager_log_index, marks.backup().manager_log_index());
+      surveyed.backup_map_epoch = std::max(surveyed.backup_map_epoch, marks.backup().map_epoch());
       for (ShardId shard = marks.backup().first_shard_id(); const auto position = find_backup_position(marks, shard);
            ++shard) {
         proto::LogPosition& latest = surveyed.backup_positions[shard];

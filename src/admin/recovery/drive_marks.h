@@ -11,17 +11,16 @@ namespace dcfs::recovery {
 // The first stores the credentials as of `map_epoch`, which the servers would otherwise do up to a second later.
 Task<Status> mark_credentials(ClusterClient& cluster, uint64_t map_epoch);
 Task<Status> mark_eviction(ClusterClient& cluster, uint64_t client_id);
-// `exports` has the manager and each shard.
-Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> exports);
+// `exports` has the manager and each shard, as of `map_epoch` or later.
+Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> exports, uint64_t map_epoch);
 
 // What all surveyed drives of one `dcfs init` show together.
 struct SurveyedMarks {
-  bool is_empty = true;
   proto::RestoreMarks credentials;
   std::set<uint64_t> evicted_client_ids;
   bool may_omit_evictions = false;
   // Both are of the latest backup.
-  uint64_t manager_log_index = 0;
+  uint64_t backup_map_epoch = 0;
   std::map<ShardId, proto::LogPosition> backup_positions;
 };
 

@@ -93,7 +93,7 @@ class Recovery {
     for (const auto& [id, group] : lost_groups_) {
       options_.report(fmt::format("Recovering {} {}.", describe_raft_group(id), group.source.description));
     }
-    if (!lost_groups_.empty()) report_missing_marks();
+    if (!lost_groups_.empty()) report_marks();
     if (is_manager_lost()) std::ranges::for_each(protection_.messages, options_.report);
     if (fixes_shard_count()) {
       options_.report(
@@ -121,7 +121,16 @@ class Recovery {
                       is_garbage_collection_off(survey_.get_map()) ? "; `dcfs fsck` is the next step" : "");
   }
 
-  void report_missing_marks() const {
+  void report_marks() const {
+    for (const auto& [id, group] : lost_groups_) {
+      if (!precedes_latest_backup(id)) continue;
+      options_.report(fmt::format("The source of {} is older than the latest backup, which would lose less.",
+                                  describe_raft_group(id)));
+    }
+    if (is_manager_lost() && marks_.credentials.shared_client_epoch() > get_map().get_epoch() &&
+        !marks_.credentials.is_shared_client_revoked()) {
+      options_.report("Credential shared-client was extended after the manager's source. Repeat that command.");
+    }
     const auto is_unmarked = [&](const auto& entry) {
       return entry.first != kManagerRaftGroup &&
              !marks_.backup_positions.contains(get_shard_of_raft_group(entry.first));
@@ -131,10 +140,10 @@ class Recovery {
           "A replica can be older than the latest backup, and no drive records one. If there is one, `dcfs metadata "
           "restore` takes the newer of the two.");
     }
-    if (backup_ != nullptr && marks_.is_empty) {
+    if (backup_ != nullptr && !is_backup_marked()) {
       options_.report(
-          "No drive records the revocations and evictions since the backup. Repeat them, including that of "
-          "shared-client.");
+          "The drives may not record the revocations and evictions since the backup. Repeat them before `dcfs fsck`, "
+          "including that of shared-client.");
     } else if (marks_.may_omit_evictions) {
       options_.report(
           fmt::format("The drives record only the last {} evictions. Repeat any earlier ones that the "
@@ -278,18 +287,28 @@ class Recovery {
     co_return check_tie_is_won(*witness_set_, survey_, get_map());
   }
 
+  // The manager's state is that of its source, or a newer map that a server has.
+  bool precedes_latest_backup(RaftGroupId id) const {
+    if (id == kManagerRaftGroup) return get_map().get_epoch() < marks_.backup_map_epoch;
+    const auto position = marks_.backup_positions.find(get_shard_of_raft_group(id));
+    return position != marks_.backup_positions.end() &&
+           is_before(lost_groups_.at(id).source.position, position->second);
+  }
+
   Status check_survivor_is_current(RaftGroupId id) const {
-    proto::LogPosition backup_position;
-    if (id != kManagerRaftGroup) {
-      DCFS_RETURN_IF_ERROR(check_survivor_is_member(survey_, get_map(), id));
-      const auto position = marks_.backup_positions.find(get_shard_of_raft_group(id));
-      if (position != marks_.backup_positions.end()) backup_position = position->second;
-    } else if (survey_.get_map().get_epoch() == 0) {
-      // No running server has a map to replace that of the survivor. The drives omit the manager's term.
-      backup_position.set_term(lost_groups_.at(id).source.position.term());
-      backup_position.set_index(marks_.manager_log_index);
-    }
-    return check_survivor_has_backup_position(survey_, id, backup_position);
+    if (id != kManagerRaftGroup) DCFS_RETURN_IF_ERROR(check_survivor_is_member(survey_, get_map(), id));
+    if (!precedes_latest_backup(id)) return {};
+    return make_error(ErrorCode::kNotFound,
+                      "the most advanced replica of {}, at {}, is older than the latest backup. Run `dcfs metadata "
+                      "restore` with that backup. If it is lost, pass --accept-former-member",
+                      describe_raft_group(id), lost_groups_.at(id).source.survivor_address);
+  }
+
+  // Drives that lack the backup's own marks may also lack later ones.
+  bool is_backup_marked() const {
+    const auto marked = marks_.backup_positions.find(kRootShard);
+    const proto::LogPosition* position = backup_->find_position(get_raft_group_of_shard(kRootShard));
+    return marked != marks_.backup_positions.end() && position != nullptr && !is_before(marked->second, *position);
   }
 
   // A server before release 0.5.0 that leads the root's shard could not stop the purges, and so not end the repair.

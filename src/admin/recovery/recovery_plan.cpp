@@ -79,18 +79,6 @@ Status check_survivor_is_member(const ClusterSurvey& survey, const ClusterMap& m
                     describe_raft_group(raft_group), best.server->id());
 }
 
-Status check_survivor_has_backup_position(const ClusterSurvey& survey, RaftGroupId raft_group,
-                                          const proto::LogPosition& position) {
-  const ClusterSurvey::Replica best = survey.list_replicas(raft_group).front();
-  if (!is_before(best.state->last_entry(), position)) return {};
-  return make_error(
-      ErrorCode::kNotFound,
-      "the most advanced replica of {}, on server {} ({}), is older than the latest backup (index {}). Run "
-      "`dcfs metadata restore` with that backup. If it is lost, pass --accept-former-member",
-      describe_raft_group(raft_group), best.server->id(), describe_position(best.state->last_entry()),
-      position.index());
-}
-
 // Only a rollback of a quorum makes a group lose a committed entry, and the next election then leaves a term gap.
 bool lacks_backup_position(const ClusterSurvey& survey, RaftGroupId raft_group, const proto::LogPosition& position) {
   const proto::GetRaftStatus::Response* leader = survey.find_leader(raft_group);

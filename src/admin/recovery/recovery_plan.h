@@ -20,10 +20,6 @@ struct StateSource {
 Result<StateSource> choose_source(const ClusterSurvey& survey, const BackupReader* backup, RaftGroupId raft_group);
 // Returns kNotFound if the most advanced survivor of a shard is not among its members in `map`.
 Status check_survivor_is_member(const ClusterSurvey& survey, const ClusterMap& map, RaftGroupId raft_group);
-// Returns kNotFound if the log of the most advanced survivor ends before `position`, which is that of the latest
-// backup.
-Status check_survivor_has_backup_position(const ClusterSurvey& survey, RaftGroupId raft_group,
-                                          const proto::LogPosition& position);
 // True if the group has a leader in the generation of a backup's `position`, whose log lacks that entry.
 bool lacks_backup_position(const ClusterSurvey& survey, RaftGroupId raft_group, const proto::LogPosition& position);
 // Returns new replicas on reachable servers in distinct failure domains, within the rack limit if possible. The

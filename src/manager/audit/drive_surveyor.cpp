@@ -62,18 +62,32 @@ bool restore_members(const ManagerState& state, const UnlistedSlots& slots, prot
   return std::ranges::count(members, 0) == 0;
 }
 
-// Only members serve reads and count toward a rebuild, so a holder takes the slot of a member that is not up. Returns
-// the drive that is to be the former member.
-proto::SlotAssignment replace_absent_member(const ManagerState& state, const proto::SlotAssignment& holder,
-                                            proto::GroupRecord& record, proto::GroupState& group_state) {
+void add_former_member(const proto::SlotAssignment& member, proto::GroupRecord& record,
+                       proto::GroupState& group_state) {
+  if (!is_listed(record, member)) *record.add_former_members() = member;
+  add_unlisted_holder(member, group_state);
+}
+
+// Only members serve reads and count toward a rebuild, so a holder takes the slot of a member that is not up. If a
+// failed drive occupies the holder's failure domain, that member takes its slot. Returns false if it changes nothing.
+bool replace_absent_member(const ManagerState& state, const proto::SlotAssignment& holder, proto::GroupRecord& record,
+                           proto::GroupState& group_state) {
   const auto get_domain = [&](DriveId id) { return get_failure_domain(*state.get_drive(id).server->record); };
-  const int slot = static_cast<int>(holder.slot());
-  const DriveId member = record.drive_ids(slot);
-  const auto is_conflict = [&](DriveId id) { return id != member && get_domain(id) == get_domain(holder.drive_id()); };
-  if (state.get_drive(member).is_up() || std::ranges::any_of(record.drive_ids(), is_conflict)) return holder;
-  record.set_drive_ids(slot, holder.drive_id());
-  group_state.set_complete_epochs(slot, 0);
-  return make_assignment(holder.slot(), member);
+  const auto set_member = [&](int slot, DriveId id) {
+    const proto::SlotAssignment former_member = make_assignment(slot, record.drive_ids(slot));
+    record.set_drive_ids(slot, id);
+    group_state.set_complete_epochs(slot, 0);
+    add_former_member(former_member, record, group_state);
+  };
+  const DriveId member = record.drive_ids(static_cast<int>(holder.slot()));
+  if (state.get_drive(member).is_up()) return false;
+  const auto occupant = std::ranges::find(record.drive_ids(), get_domain(holder.drive_id()), get_domain);
+  if (occupant != record.drive_ids().end() && *occupant != member) {
+    if (state.get_drive(*occupant).state.failure().empty()) return false;
+    set_member(static_cast<int>(occupant - record.drive_ids().begin()), member);
+  }
+  set_member(static_cast<int>(holder.slot()), holder.drive_id());
+  return true;
 }
 
 // The new version cancels a running task, which does not know the holders. Returns false if it cannot list them all.
@@ -89,9 +103,7 @@ bool adopt_holders(const ManagerState& state, GroupId id, const UnlistedSlots& s
   for (const proto::SlotAssignment& holder : slots.holders) {
     if (std::cmp_greater_equal(holder.slot(), record.drive_ids_size())) return false;
     if (is_listed(record, holder)) continue;
-    const proto::SlotAssignment former_member = replace_absent_member(state, holder, record, group_state);
-    *record.add_former_members() = former_member;
-    add_unlisted_holder(former_member, group_state);
+    if (!replace_absent_member(state, holder, record, group_state)) add_former_member(holder, record, group_state);
   }
   record.set_version(record.version() + 1);
   record.clear_task_destinations();

@@ -70,3 +70,22 @@ def test_a_restore_does_not_undo_an_eviction(cluster):
     time.sleep(5)
     assert not os.path.exists(mount / "file")
     assert (cluster.mount() / "file").read_bytes() == b"data"
+
+
+def test_a_restore_does_not_revive_the_expired_shared_client(cluster):
+    backup = back_up(cluster)
+    cluster.run_client_command("credential extend", "shared-client", "--lifetime", "100ms")
+    wait_until(lambda: cluster.run_client_command("usage", "/", check=False).returncode != 0)
+    # The extension of another credential returns once the drives have the state of every credential.
+    cluster.run_client_command("volume create", "own")
+    cluster.run_client_command("credential create", "team", "--volume", "own:rw", "--dir", cluster.directory / "team")
+    cluster.run_client_command("credential extend", "team")
+    restore_all_metadata(cluster, backup)
+    assert cluster.run_client_command("usage", "/", check=False).returncode != 0
+
+
+def test_a_silent_client_can_be_evicted_until_fsck_has_checked_a_restore(cluster):
+    restore_all_metadata(cluster, back_up(cluster))
+    cluster.run_client_command("client evict", "0123456789abcdef")
+    cluster.run_client_command("fsck")
+    assert "no client has" in cluster.run_client_command("client evict", "123456789abcdef0", check=False).stderr

@@ -149,7 +149,7 @@ def test_an_upgrade_continues_after_the_loss_of_a_server(cluster, has_lower_leve
 def test_this_release_restores_a_cluster_that_runs_the_previous_one(cluster):
     write_checkpoint(mount_previous_release(cluster) / "first", 1)
     backup = cluster.directory / "backup"
-    cluster.run_client_command("metadata backup", backup)
+    run_command(PREVIOUS_DCFS, "metadata", "backup", "--config", cluster.config, backup)
     cluster.run_cluster_command("down")
     for server in cluster.get_servers():
         shutil.rmtree(Path(server["directory"]) / "raft")

@@ -25,21 +25,23 @@ proto::RestoreMarks make_revocations(uint64_t count, uint64_t first_epoch) {
 
 TEST(RestoreMarksTest, ShowEveryRevocationAndFewOthers) {
   const proto::RestoreMarks marks = make_revocations(40, 10);
-  for (uint64_t id = 0; id < 40; ++id) {
-    EXPECT_TRUE(is_revoked_after(marks, id, 9));
-    EXPECT_FALSE(is_revoked_after(marks, id, 49));
-  }
+  for (uint64_t id = 0; id < 40; ++id) EXPECT_TRUE(is_revoked_after(marks, id, 9));
   int false_count = 0;
-  for (uint64_t id = 40; id < 100'040; ++id) false_count += is_revoked_after(marks, id, 9) ? 1 : 0;
-  EXPECT_LT(false_count, 40);
+  for (uint64_t id = 40; id < 10'040; ++id) false_count += is_revoked_after(marks, id, 9) ? 1 : 0;
+  EXPECT_LT(false_count, 100);
+}
+
+TEST(RestoreMarksTest, AreExactForAFewRevocationsAfterManyEarlierOnes) {
+  const proto::RestoreMarks marks = make_revocations(2000, 1);
+  for (uint64_t id = 1994; id < 3000; ++id) EXPECT_EQ(is_revoked_after(marks, id, 1994), id < 2000) << id;
 }
 
 TEST(RestoreMarksTest, TheLargestFitIntoASuperblockAndKeepTheLatestEvictions) {
-  proto::RestoreMarks update = make_revocations(2, kMaxCounter);
+  proto::RestoreMarks update = make_revocations(20, kMaxCounter);
   update.set_init_id(1);
   for (uint64_t id = 1; id <= 100; ++id) update.add_evicted_client_ids(id);
   proto::RestoreMarks::Backup& backup = *update.mutable_backup();
-  backup.set_manager_log_index(kMaxCounter);
+  backup.set_map_epoch(kMaxCounter);
   backup.set_first_shard_id(1020);
   backup.mutable_terms()->Resize(kMaxMarkedShardCount, kMaxCounter);
   backup.mutable_indexes()->Resize(kMaxMarkedShardCount, kMaxCounter);

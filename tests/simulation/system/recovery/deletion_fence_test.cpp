@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "admin/fault_list.h"
+#include "admin/recovery/cluster_survey.h"
 #include "admin/service_modes.h"
+#include "runtime/tcp/socket.h"
 #include "simulation/system/support/recovery_fixture.h"
 
 namespace dcfs {
@@ -209,6 +211,12 @@ TEST(DeletionFenceTest, OnlyOneHalfOfAPartitionedClusterRecoversWithoutForce) {
   };
   EXPECT_THAT(recover_half(1).get_message(), HasSubstr("a second recovery could run there"));
   ASSERT_OK(recover_half(0));
+}
+
+TEST(DeletionFenceTest, AMissingRouteDoesNotShowThatAServerIsStopped) {
+  EXPECT_TRUE(recovery::is_connection_refused(make_connection_error(ECONNREFUSED, "connect")));
+  for (const int error_number : {EHOSTUNREACH, ENETUNREACH, ECONNRESET})
+    EXPECT_FALSE(recovery::is_connection_refused(make_connection_error(error_number, "connect")));
 }
 
 TEST(DeletionFenceTest, DeletionsContinueAfterNineConsecutiveLossesAndARecoveryThenNeedsNoForce) {

@@ -124,6 +124,31 @@ TEST(LateSuccessorTest, TheirPiecesAreCollectedAlthoughMoreMembersAreLostThanThe
   EXPECT_TRUE(cluster.wait_until_healthy());
 }
 
+// The rebuild gives the new drives other slots than their servers have in the backup.
+TEST(LateSuccessorTest, TheirPiecesAreCollectedAlthoughFailedDrivesOccupyTheirFailureDomains) {
+  SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/8);
+  options.settings["metadata.shards"] = "1";
+  options.settings["layout.data_pieces"] = "4";
+  RecoveryFixture fixture(options);
+  SimulatedCluster& cluster = fixture.cluster;
+  for (int index = 0; index < 40; ++index) fixture.write_file(fmt::format("/{}", index), 128 * kKiB);
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  const std::vector<ServerId> replaced_ids{5, 6, 7};
+  for (const ServerId id : replaced_ids) {
+    cluster.wipe_server(id);
+    ASSERT_TRUE(cluster.wait_for_server_state(id, proto::OUT));
+    ASSERT_TRUE(cluster.wait_until_healthy());
+    cluster.start_server(id);
+    fixture.run_for(5s);
+  }
+  fixture.crash_servers(replaced_ids);
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  ASSERT_TRUE(fixture.restore().is_ok()) << fixture.output;
+  fixture.start_servers(replaced_ids);
+  fixture.run_for(1min);
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
 TEST(CutOffSurveyTest, TheManagerSurveysALateServerThroughRelays) {
   RecoveryFixture fixture;
   SimulatedCluster& cluster = fixture.cluster;

@@ -190,6 +190,19 @@ TEST_P(LaggingMemberTest, IsNotTheSourceIfTheLatestBackupIsNewer) {
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
 }
 
+TEST(PausedManagerReplicaTest, ItsOldMapDoesNotHideTheLatestBackup) {
+  RecoveryFixture fixture(make_options(12));
+  const ServerId paused_id = fixture.list_voters(kManagerRaftGroup).back();
+  fixture.cluster.get_server(paused_id).process->pause();
+  fixture.run_for(5s);
+  ASSERT_OK(fixture.back_up());
+  std::vector<ServerId> other_ids = fixture.list_running_servers();
+  std::erase(other_ids, paused_id);
+  fixture.erase_stores(other_ids, "0-");
+  fixture.cluster.get_server(paused_id).process->resume();
+  EXPECT_THAT(fixture.recover_quorum().get_message(), HasSubstr("older than the latest backup"));
+}
+
 // The parameter tells whether the operator gives up the backup.
 class LastSurvivorTest : public testing::TestWithParam<bool> {};
 
