@@ -5,5 +5,5 @@
 - **Cause.** Nothing outside the lost replicas knew the backup's positions.
 - **Fix.** The [data drives store them](../restore-marks.md), and the command refuses an older survivor of a shard. For the manager it compares the epoch of the newest map, because a paused server still has an old one. `restore` names each source that is older.
 - **Cost.** A backup makes one call to each server.
-- **Test.** `LaggingMemberTest`, `PausedManagerReplicaTest` and `LastSurvivorTest`.
+- **Test.** `LaggingMemberTest`, `IsolatedManagerReplicaTest` and `LastSurvivorTest`.
 - **Open.** A backup of release 0.5.0 or earlier has left no positions, so the hint remains until the next one.

@@ -82,7 +82,9 @@ class NamespaceAuditor {
       Directory& directory = directories_[id];
       directory.parent = attributes.parent_id();
       directory.volume_id = attributes.volume_id();
-      directory.entry_change_time_ns = std::min(attributes.modification_time_ns(), attributes.change_time_ns());
+      // A change of the entries sets both times, so a later modification time is one that a user has chosen.
+      if (attributes.modification_time_ns() <= attributes.change_time_ns())
+        directory.entry_change_time_ns = attributes.modification_time_ns();
       if (own_link.directory_id() == directory.parent &&
           std::ranges::count(directory.links, directory.parent, &Link::directory) == 0) {
         directory.own_name = own_link.name();

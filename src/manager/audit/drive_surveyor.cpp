@@ -80,7 +80,9 @@ bool replace_absent_member(const ManagerState& state, const proto::SlotAssignmen
     add_former_member(former_member, record, group_state);
   };
   const DriveId member = record.drive_ids(static_cast<int>(holder.slot()));
-  if (state.get_drive(member).is_up()) return false;
+  const proto::DriveRecord& absent = *state.get_drive(member).record;
+  // One that is only down, and has been surveyed, is a better source than a drive that may be stale.
+  if (absent.state() == proto::UP || (absent.state() == proto::DOWN && !absent.awaits_survey())) return false;
   const auto occupant = std::ranges::find(record.drive_ids(), get_domain(holder.drive_id()), get_domain);
   if (occupant != record.drive_ids().end() && *occupant != member) {
     if (state.get_drive(*occupant).state.failure().empty()) return false;

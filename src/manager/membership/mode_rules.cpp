@@ -112,7 +112,8 @@ Status check_no_groups(const ManagerState& state, std::span<const DriveId> drive
                         "{} may have pieces that the recovered group table does not list yet; drain it first",
                         describe_drive(*drive.record));
     }
-    if (drive.record->awaits_survey() && !is_forced && has_unchecked_recovery(state.get_map())) {
+    if (drive.groups.empty() && drive.record->awaits_survey() && !is_forced &&
+        has_unchecked_recovery(state.get_map())) {
       return make_error(ErrorCode::kInvalidArgument,
                         "{} may have pieces that the recovered group table does not list; bring it back, run `dcfs "
                         "fsck` until garbage collection is on, or give them up with --force",

@@ -265,7 +265,11 @@ void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::v
     assessment.slot_piece_count += entry.piece_count * std::popcount(entry.slot_mask);
     const int lost_count = std::popcount(entry.slot_mask & assessment.unreachable_slots);
     assessment.lost_bytes += entry.piece_bytes * lost_count;
-    if (lost_count <= assessment.parity_count) assessment.rebuildable_bytes += entry.piece_bytes * lost_count;
+    // No task rebuilds a released stripe. Reports omit their size, so they are taken to have the mean.
+    const int64_t released_bytes =
+        entry.piece_bytes / std::max<int64_t>(entry.piece_count, 1) * (entry.piece_count - entry.live_piece_count);
+    if (lost_count <= assessment.parity_count && entry.live_piece_count > 0)
+      assessment.rebuildable_bytes += (entry.piece_bytes - released_bytes) * lost_count;
     assessment.leaving_bytes +=
         entry.piece_bytes * std::popcount(entry.slot_mask & assessment.leaving_slots & ~assessment.unreachable_slots);
     assessment.data_bytes += entry.piece_bytes * std::max(0, std::popcount(entry.slot_mask) - assessment.parity_count);

@@ -214,9 +214,9 @@ TEST(DeletionFenceTest, OnlyOneHalfOfAPartitionedClusterRecoversWithoutForce) {
 }
 
 TEST(DeletionFenceTest, AMissingRouteDoesNotShowThatAServerIsStopped) {
-  EXPECT_TRUE(recovery::is_connection_refused(make_connection_error(ECONNREFUSED, "connect")));
+  EXPECT_TRUE(recovery::is_connection_refused(tcp::make_connection_error(ECONNREFUSED, "connect")));
   for (const int error_number : {EHOSTUNREACH, ENETUNREACH, ECONNRESET})
-    EXPECT_FALSE(recovery::is_connection_refused(make_connection_error(error_number, "connect")));
+    EXPECT_FALSE(recovery::is_connection_refused(tcp::make_connection_error(error_number, "connect")));
 }
 
 TEST(DeletionFenceTest, DeletionsContinueAfterNineConsecutiveLossesAndARecoveryThenNeedsNoForce) {

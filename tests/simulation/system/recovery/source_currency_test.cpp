@@ -190,16 +190,16 @@ TEST_P(LaggingMemberTest, IsNotTheSourceIfTheLatestBackupIsNewer) {
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
 }
 
-TEST(PausedManagerReplicaTest, ItsOldMapDoesNotHideTheLatestBackup) {
+TEST(IsolatedManagerReplicaTest, ItsOldMapDoesNotHideTheLatestBackup) {
   RecoveryFixture fixture(make_options(12));
-  const ServerId paused_id = fixture.list_voters(kManagerRaftGroup).back();
-  fixture.cluster.get_server(paused_id).process->pause();
+  const ServerId isolated_id = fixture.list_voters(kManagerRaftGroup).back();
+  std::vector<ServerId> other_ids = fixture.list_running_servers();
+  std::erase(other_ids, isolated_id);
+  fixture.set_partition({isolated_id}, other_ids);
   fixture.run_for(5s);
   ASSERT_OK(fixture.back_up());
-  std::vector<ServerId> other_ids = fixture.list_running_servers();
-  std::erase(other_ids, paused_id);
   fixture.erase_stores(other_ids, "0-");
-  fixture.cluster.get_server(paused_id).process->resume();
+  fixture.cluster.get_simulator().unblock_all_links();
   EXPECT_THAT(fixture.recover_quorum().get_message(), HasSubstr("older than the latest backup"));
 }
 

@@ -104,7 +104,12 @@ TEST_P(TrashRecoveryTest, ARecoveryStopsThePurgeOfATreeThatItRollsBack) {
 TEST_P(TrashRecoveryTest, AnEntryWhosePurgeARecoveryRollsBackIsListedAsPartial) {
   const std::string tree = make_directory_on("/team", 1);
   create_files(resolve_path(tree), 1000);
-  add_path(make_tree("/team", 1));
+  const std::string intact_tree = make_tree("/team", 1);
+  proto::SetAttributes::Request changes;
+  changes.set_inode_id(resolve_path(intact_tree));
+  changes.set_modification_time_ns(std::numeric_limits<int64_t>::max() / 2);
+  ASSERT_TRUE(writer.run([&](FileSystem& files) { return files.set_attributes(changes); }).is_ok());
+  add_path(intact_tree);
   const std::string id = add_path(tree);
   ASSERT_TRUE(back_up().is_ok());
   const std::vector<ServerId> voters = list_voters(get_raft_group_of_shard(kRootShard));
