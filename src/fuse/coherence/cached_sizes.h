@@ -43,7 +43,7 @@ class CachedSizes {
   Task<std::optional<uint64_t>> increase_kernel_size(InodeId inode, bool precedes_reply = false);
   // The same for get_target_size(), so it waits for no read through the page cache.
   Task<std::optional<uint64_t>> raise_to_target(InodeId inode, bool precedes_reply = false);
-  // The supervisor may have raised the kernel's size of an open file. Starts to correct it.
+  // The supervisor may have raised the kernel's size of an open file.
   void record_unknown_size(InodeId inode);
   // KernelCache::raise_size(). A raise can wait for threads that wait for the pages of `range`. This then returns
   // early, and the pages are written back up to the old size and dropped before the size grows.

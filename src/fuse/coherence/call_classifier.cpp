@@ -29,9 +29,10 @@ class SleepPoller {
   explicit SleepPoller(uint64_t thread_id, Duration timeout = kSleepTimeout)
       : thread_id_(thread_id), deadline_(get_time() + timeout) {}
 
+  bool has_timed_out() const { return get_time() >= deadline_; }
   // Returns false after the timeout, or once the thread has computed for so long that it has left its call.
   Task<bool> wait_for_retry() {
-    if (get_time() >= deadline_) co_return false;
+    if (has_timed_out()) co_return false;
     if (delay_ == kMaxRetryDelay) {
       const Duration cpu_time = get_thread_status(thread_id_).cpu_time;
       if (!initial_cpu_time_) initial_cpu_time_ = cpu_time;
@@ -167,6 +168,12 @@ bool is_transient_lookup(uint64_t thread_id, const SystemCall& call, const std::
   return is_move && (source.second == name || target.second == name);
 }
 
+bool may_be_reading(uint64_t thread_id) {
+  const Result<SystemCall> call = get_system_call(thread_id);
+  return !call.is_ok() || call->is_in_io_uring_worker || call->is_32_bit || call->is_read() || call->is_splice() ||
+         call->number == SYS_io_submit || call->number == SYS_io_uring_enter;
+}
+
 Task<bool> is_in_call(uint64_t thread_id, std::span<const int64_t> numbers, Semaphore& workers) {
   const std::optional<SystemCall> call = co_await wait_for_system_call(thread_id, workers);
   co_return call&& std::ranges::count(numbers, call->number) > 0;
@@ -198,20 +205,27 @@ Task<std::optional<SystemCall>> wait_for_system_call(uint64_t thread_id, Semapho
 Task<bool> is_blocked_before_next_part(Transfer transfer, Buffer payload, std::function<bool()> has_later_request,
                                        Semaphore& workers) {
   using enum ThreadStatus::State;
-  std::optional<bool> has_next_part;
+  std::optional<bool> may_have_next_part;
   for (SleepPoller poller(transfer.thread_id); !has_later_request();) {
     const ThreadStatus::State state = get_thread_status(transfer.thread_id).state;
     // A fatal signal ends the step at any page, and the kernel still sends the earlier ones.
-    if (state == kExited && is_thread_killed(transfer.thread_id)) co_return true;
-    if (state == kSleeping || state == kExited) break;
+    if (state == kExited) co_return is_thread_killed(transfer.thread_id);
+    if (state == kSleeping) break;
     if (state == kUninterruptible) {
-      if (!has_next_part)
-        has_next_part = co_await run_on_worker(workers, [=] { return has_unsent_vectors(transfer, payload); });
-      if (has_next_part == false || (has_next_part && !is_waiting_for_page(transfer.thread_id))) break;
+      if (is_waiting_for_page(transfer.thread_id)) {
+        if (!may_have_next_part)
+          may_have_next_part =
+              co_await run_on_worker(workers, [=] { return may_have_unsent_vectors(transfer, payload); });
+        if (may_have_next_part == false) break;
+        if (poller.has_timed_out()) co_return true;
+      } else if (get_thread_status(transfer.thread_id).state == kUninterruptible) {
+        break;
+      }
     }
-    if (!co_await poller.wait_for_retry()) break;
+    // The timeout can expire after the check above, which must then run again.
+    if (!co_await poller.wait_for_retry() && !(state == kUninterruptible && poller.has_timed_out())) break;
   }
-  co_return has_next_part == true && !has_later_request();
+  co_return false;
 }
 
 Task<DirectoryNodes::Lookup> inspect_lookup(pid_t thread_id, std::string name, Semaphore& workers) {
@@ -291,7 +305,8 @@ Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, 
   CallContinuation call{.thread_id = transfer.thread_id,
                         .has_max_length = transfer.length == max_length,
                         .get_thread_status = get_thread_status,
-                        .get_wait_site = get_wait_site};
+                        .get_wait_site = get_wait_site,
+                        .may_be_reading = may_be_reading};
   const bool ends_inside_block = transfer.get_end() % kBlockSize != 0;
   // The parts of an append must stay adjacent even if the split is on a block boundary.
   const bool is_append = transfer.is_write && (transfer.flags & O_APPEND) != 0;

@@ -39,7 +39,9 @@ bool CallEndDetector::check_call_ended(bool are_requests_delayed, bool is_blocke
   const Duration gap = get_time() - reply_time_;
   const ThreadStatus thread = call_.get_thread_status(call_.thread_id);
   if (thread.state == kRunnable && !initial_cpu_time_) initial_cpu_time_ = thread.cpu_time;
-  const bool is_stalled = (thread.state == kRunnable && thread.cpu_time - kMaxComputingGap < initial_cpu_time_) ||
+  const bool is_starved = thread.state == kRunnable && thread.cpu_time - kMaxComputingGap < initial_cpu_time_;
+  is_thread_stalled_ = is_starved || (thread.state == kUninterruptible && !is_blocked_outside_call);
+  const bool is_stalled = is_starved ||
                           (thread.state == kUninterruptible && !is_blocked_outside_call &&
                            (call_.has_max_length || gap < kMaxUninterruptibleGap)) ||
                           (thread.state != kExited && call_.will_continue);

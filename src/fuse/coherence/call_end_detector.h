@@ -23,12 +23,15 @@ class CallEndDetector {
   bool check_call_ended(bool are_requests_delayed, bool is_blocked_outside_call = false);
   // True if a timeout may have ended the wait, so that the thread can still be in its call.
   bool has_timed_out() const;
+  // True if the thread was blocked or starved at the last check, whatever the timeouts.
+  bool is_thread_stalled() const { return is_thread_stalled_; }
 
  private:
   const CallContinuation call_;
   const uint64_t length_;
   const TimePoint reply_time_ = get_time();
   bool waits_for_starved_thread_ = false;
+  bool is_thread_stalled_ = false;
   std::optional<Duration> initial_cpu_time_;  // Of the thread, when it was first seen runnable.
   std::optional<bool> was_in_call_;           // At the last check.
 };

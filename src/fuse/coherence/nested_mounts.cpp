@@ -174,8 +174,9 @@ Task<MountPointPaths> NestedMounts::list_assumed_mount_points() {
       *is_hidden = mount_point.leads_to_mount() && has_hidden_mount(mount_point.get_device(), process_ids);
     });
     user_threads_.merge(*threads);
-    assumed_mount_points_.merge(nodes);
-    if (!*is_hidden) assumed_mount_points_.clear();
+    // The next move of an earlier one is checked again.
+    if (!*is_hidden || !is_relocating_) assumed_mount_points_.clear();
+    if (*is_hidden) assumed_mount_points_.merge(nodes);
   }
   std::erase_if(assumed_mount_points_, [this](NodeId node) { return !nodes_.contains(node); });
   MountPointPaths paths;

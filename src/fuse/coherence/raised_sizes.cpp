@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "common/timeouts.h"
 #include "fuse/transport/notifications.h"
 
@@ -9,6 +11,8 @@ namespace dcfs::fuse {
 namespace {
 
 constexpr Duration kPollInterval = 1ms;
+// A file that is in use is corrected by its own requests.
+constexpr size_t kMaxCorrectionTaskCount = 4;
 
 }  // namespace
 
@@ -16,11 +20,17 @@ constexpr Duration kPollInterval = 1ms;
 void raise_sizes_of_read_only_files(int device, const SupervisorMemory& records, const RestartMemory& memory,
                                     const std::function<bool()>& is_cancelled) {
   RestartMemory::Header& header = memory.get_header();
-  if (pid_t idle = 0; is_cancelled() || !header.raising_process_id.compare_exchange_strong(idle, ::getpid())) return;
+  const auto is_read_only = [](const auto& record) {
+    return record.kind == SupervisorMemory::RecordKind::kReadOnlyFile;
+  };
+  if (std::ranges::none_of(records.get_records(), is_read_only)) return;
+  // The mount could lower no size of a file that is only mapped.
+  if (is_cancelled() || !MountPoint(header.mount_path.data(), header.raised_device).leads_to_mount()) return;
+  if (pid_t idle = 0; !header.raising_process_id.compare_exchange_strong(idle, ::getpid())) return;
   ++header.raise_count;
   const std::set<uint64_t> requested_nodes = memory.list_requested_nodes();
   for (const SupervisorMemory::Record& record : records.get_records()) {
-    if (record.kind != SupervisorMemory::RecordKind::kReadOnlyFile) continue;
+    if (!is_read_only(record)) continue;
     const InodeId inode = record.node_id;
     if (is_cancelled()) break;
     if (!requested_nodes.contains(inode)) raise_cached_size(device, inode, kMaxFileSize);
@@ -46,7 +56,7 @@ void RaisedSizes::add_handles(InodeId inode, bool is_writable, int64_t count) {
   if (counts.is_read_only() != was_read_only) pages_.set_read_only(inode, !was_read_only);
   if (counts.reader_count + counts.writer_count == 0) files_.erase(inode);
   // The request that has led here was checked before the raise, and need not have named this inode.
-  if (was_read_only && recorded_raise_count_ != header_.raise_count) sizes_.record_unknown_size(inode);
+  if (was_read_only && recorded_raise_count_ != header_.raise_count) record_raise(inode);
 }
 
 bool RaisedSizes::try_record_raises() {
@@ -58,9 +68,31 @@ bool RaisedSizes::try_record_raises() {
   if (raise_count != header_.raise_count) return false;
   if (std::exchange(recorded_raise_count_, raise_count) == raise_count) return true;
   for (const auto& [inode, counts] : files_) {
-    if (counts.is_read_only()) sizes_.record_unknown_size(inode);
+    if (counts.is_read_only()) record_raise(inode);
   }
+  if (correction_task_count_ == 0) header_.corrected_raise_count = raise_count;
   return true;
+}
+
+bool RaisedSizes::may_be_raised(InodeId inode) const {
+  return recorded_raise_count_ != header_.raise_count && files_.contains(inode) && files_.at(inode).is_read_only();
+}
+
+void RaisedSizes::record_raise(InodeId inode) {
+  sizes_.record_unknown_size(inode);
+  uncorrected_inodes_.insert(inode);
+  if (correction_task_count_ == kMaxCorrectionTaskCount) return;
+  ++correction_task_count_;
+  tasks_.spawn(correct_sizes());
+}
+
+// The known size can be outdated too, so lowering the kernel's to it would bring the false end of file back.
+Task<> RaisedSizes::correct_sizes() {
+  while (!uncorrected_inodes_.empty()) {
+    co_await file_system_.correct_known_size(uncorrected_inodes_.extract(uncorrected_inodes_.begin()).value());
+    co_await yield_if_due();
+  }
+  if (--correction_task_count_ == 0) header_.corrected_raise_count = recorded_raise_count_;
 }
 
 Task<Status> RaisedSizes::run_after_check(Task<Status> operation) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <unordered_map>
 
 #include "fuse/coherence/page_cache.h"
@@ -21,13 +22,15 @@ void raise_sizes_of_read_only_files(int device, const SupervisorMemory& records,
 // The mount's part.
 class RaisedSizes {
  public:
-  RaisedSizes(const RestartMemory& memory, PageCache& pages, CachedSizes& sizes)
-      : header_(memory.get_header()), pages_(pages), sizes_(sizes) {}
+  RaisedSizes(FileSystem& file_system, const RestartMemory& memory, PageCache& pages, CachedSizes& sizes)
+      : file_system_(file_system), header_(memory.get_header()), pages_(pages), sizes_(sizes) {}
 
   // Only for a mount that can lower each size.
   void start();
   // Call it before the reply that creates a handle, and keep the result until its release.
   std::shared_ptr<void> register_handle(InodeId inode, bool is_writable);
+  // For a successor. True if the size of `inode` may be raised. This class then lowers it, to that of the shard.
+  bool may_be_raised(InodeId inode) const;
   // Returns a task that runs `operation` once each size that the supervisor has raised counts as unknown.
   Task<Status> run_after_check(Task<Status> operation);
 
@@ -42,14 +45,19 @@ class RaisedSizes {
   void add_handles(InodeId inode, bool is_writable, int64_t count);
   // Returns false while the supervisor is still raising sizes.
   bool try_record_raises();
+  void record_raise(InodeId inode);
+  Task<> correct_sizes();
   Task<Status> run_after_raises(Task<Status> operation);
   Task<> record_raises_periodically();
 
+  FileSystem& file_system_;
   RestartMemory::Header& header_;
   PageCache& pages_;
   CachedSizes& sizes_;
   bool is_started_ = false;
-  uint64_t recorded_raise_count_ = 0;
+  uint64_t recorded_raise_count_ = header_.corrected_raise_count;
+  std::set<InodeId> uncorrected_inodes_;
+  size_t correction_task_count_ = 0;
   std::unordered_map<InodeId, HandleCounts> files_;
   TaskScope tasks_;
 };

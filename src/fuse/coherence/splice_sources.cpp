@@ -15,6 +15,11 @@ namespace {
 
 // The position of a call at the end of one of its requests.
 struct SplicePosition {
+  bool operator==(const SplicePosition& other) const {
+    return source.number == other.source.number && source_offset == other.source_offset &&
+           remaining_length == other.remaining_length;
+  }
+
   ProcessDescriptor source;
   std::optional<InodeId> source_inode;  // If it is on this mount.
   uint64_t source_offset = 0;
@@ -95,14 +100,14 @@ Task<Buffer> read_source(FileSystem& file_system, MountState& state, SplicePosit
 
 }  // namespace
 
-Task<std::optional<Buffer>> read_next_spliced_bytes(FileSystem& file_system, MountState& state, Transfer transfer,
-                                                    Buffer payload, std::optional<Range> declined_copy,
-                                                    Semaphore& workers) {
+Task<std::optional<SplicedBytes>> read_next_spliced_bytes(FileSystem& file_system, MountState& state, Transfer transfer,
+                                                          Buffer payload, std::optional<Range> declined_copy,
+                                                          Semaphore& workers) {
   const std::optional<SplicePosition> position = co_await run_on_worker(
       workers, [=, device = state.device] { return find_position(transfer, declined_copy, device); });
   if (!position) co_return std::nullopt;
   const uint64_t offset = position->source_offset;
-  if (position->remaining_length == 0) co_return Buffer();
+  if (position->remaining_length == 0) co_return SplicedBytes();
   const uint64_t compared_length = std::min<uint64_t>(payload.size(), kBlockSize);
   const uint64_t length =
       std::min(position->remaining_length, align_up(transfer.get_end(), kBlockSize) - transfer.get_end());
@@ -117,7 +122,12 @@ Task<std::optional<Buffer>> read_next_spliced_bytes(FileSystem& file_system, Mou
   // A part that does not fill the kernel's pipe has reached an earlier end of the source.
   const bool fills_pipe = offset % getpagesize() == 0 || transfer.length % getpagesize() == 0;
   if (data.size() == index ? !position->ends_at_source_size : !fills_pipe) co_return std::nullopt;
-  co_return Buffer::copy_from(data.get_string_view().substr(index, length));
+  // A call that continues after a signal starts at the end of `transfer`, and so has no position.
+  const auto is_call_blocked = [=, device = state.device](bool may_wait_for_page) {
+    return (may_wait_for_page || !is_waiting_for_page(transfer.thread_id)) &&
+           find_position(transfer, declined_copy, device) == position;
+  };
+  co_return SplicedBytes{Buffer::copy_from(data.get_string_view().substr(index, length)), is_call_blocked};
 }
 
 }  // namespace dcfs::fuse

@@ -45,6 +45,7 @@ struct SplitIoTracker::Split {
   CallContinuation call;  // These three are of the last request.
   uint64_t request_id = 0;
   Range request_range;
+  SplicedBytes spliced_bytes;                                // Empty unless the last request is of a copy.
   std::shared_ptr<std::optional<bool>> lock_request_result;  // Of a contended append. Unset while the request runs.
   bool has_unannounced_size = false;
   bool is_asynchronous = false;
@@ -336,10 +337,10 @@ Task<Status> SplitIoTracker::complete_last_block(Split& split, FileHandle handle
   const Buffer head = std::exchange(split.data, {});
   const uint64_t end = std::exchange(split.offset, split.offset - head.size());
   split.call.may_continue = split.call.will_continue = false;
-  DCFS_CO_ASSIGN_OR_RETURN(const Buffer rest,
-                           co_await (call.will_continue || call.has_source
-                                         ? in_flight_request.read_next_bytes_(align_up(end, kBlockSize) - end)
-                                         : wait_for_next_part(handle, in_flight_request, call)));
+  DCFS_CO_ASSIGN_OR_RETURN(
+      const Buffer rest,
+      co_await (call.will_continue ? in_flight_request.read_next_bytes_(align_up(end, kBlockSize) - end)
+                                   : wait_for_next_part(handle, in_flight_request, call)));
   if (!rest.empty()) DCFS_CO_RETURN_IF_ERROR(co_await split.write->reserve(rest.size(), /*locked_length=*/rest.size()));
   DCFS_CO_RETURN_IF_ERROR(co_await split.write_part(flatten_chain({head, rest}), options, /*ends_request=*/true));
   split.offset = end;
@@ -489,13 +490,14 @@ void SplitIoTracker::store_split(const Key& key, std::unique_ptr<Split> split, I
   split->handle = key.handle;
   split->request_id = in_flight_request.id_;
   split->request_range = in_flight_request.range_;
+  split->spliced_bytes = in_flight_request.spliced_bytes_;
   const bool is_append = split->write && split->write->is_append();
   if (in_flight_request.next_ != nullptr && !is_append) return in_flight_request.next_->inherit_split(std::move(split));
   // The parts of a call arrive in a row, so another request of the thread has shown that this one was the last.
   if (!is_latest(in_flight_request) && !is_append && !split->call.will_continue) return;
   std::unique_ptr<Split>& stored = splits_[key];
   if (stored && stored->call.will_continue && !split->call.will_continue) return;
-  if (split->range_lock.is_active() || (key.is_write && !split->call.will_continue))
+  if (split->range_lock.is_active())
     timers_.spawn(erase_split_after_call(key, split->request_id, split->call, in_flight_request.range_.get_length()));
   if (is_append || (key.is_write && split->request_range.end % kBlockSize != 0)) {
     split->write_record = unfinished_writes_.add_write({key.inode, key.thread_id, key.handle, split->request_range.end,
@@ -533,24 +535,56 @@ Task<bool> SplitIoTracker::is_blocked_outside_call(Key key, CallContinuation cal
       ((site == WaitSite::kSplice || site == WaitSite::kPageInvalidation) && blocks_own_page);
 }
 
+Task<> SplitIoTracker::complete_block_of_blocked_copy(Key key, uint64_t request_id, CallContinuation call,
+                                                      bool may_wait_for_page) {
+  const auto find_locked_split = [&]() -> Split* {
+    const auto entry = splits_.find(key);
+    return entry != splits_.end() && entry->second->request_id == request_id && entry->second->range_lock.is_active()
+               ? entry->second.get()
+               : nullptr;
+  };
+  const Split* waiting = find_locked_split();
+  if (waiting == nullptr || waiting->spliced_bytes.bytes.empty() ||
+      waiting->range_lock.get_contended_duration() <= Duration::zero() || inspection_workers_.get_used_units() > 0 ||
+      call.get_thread_status(call.thread_id).state != ThreadStatus::State::kUninterruptible) {
+    co_return;
+  }
+  const SplicedBytes next = waiting->spliced_bytes;
+  const bool is_blocked = co_await run_on_worker(
+      inspection_workers_, [next, may_wait_for_page] { return next.is_call_blocked(may_wait_for_page); });
+  Split* split = find_locked_split();
+  const Buffer& rest = next.bytes;
+  if (!is_blocked || split == nullptr || !split->write->admit_at_once(rest.size()).is_ok()) co_return;
+  const Buffer head = std::exchange(split->data, {});
+  split->write->insert(split->offset - head.size(), flatten_chain({head, rest}));
+  split->written_ahead = rest;
+  split->has_unannounced_size = true;
+  split->range_lock.release();
+}
+
 Task<> SplitIoTracker::erase_split_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length) {
   CallEndDetector detector(call, length);
   bool is_blocked = false;
   do {
     co_await detector.wait_for_check();
     is_blocked = co_await is_blocked_outside_call(key, call);
+    co_await complete_block_of_blocked_copy(key, request_id, call, /*may_wait_for_page=*/is_blocked);
     if (const auto entry = splits_.find(key); entry == splits_.end() || entry->second->request_id != request_id)
       co_return;
   } while (!is_blocked_by_exclusive_request(key, call) &&
            !detector.check_call_ended(is_delaying_requests() || pending_requests_.contains({key.inode, key.thread_id}),
                                       is_blocked));
-  const std::unique_ptr<Split> split = std::move(splits_.extract(key).mapped());
+  std::unique_ptr<Split> split = std::move(splits_.extract(key).mapped());
   if (key.is_write && split->write->is_append() && detector.has_timed_out())
     stalled_appends_[key] = {split->request_range.end, split->offset, split->write_record};
-  if (!key.is_write && detector.has_timed_out() &&
-      call.get_thread_status(key.thread_id).state != ThreadStatus::State::kSleeping) {
+  if (!key.is_write && detector.has_timed_out() && detector.is_thread_stalled()) {
     read_heads_.keep_stalled_head({key.inode, key.thread_id, key.handle, split->offset},
                                   {split->head, split->head_record});
+    split.reset();
+    const auto may_be_reading = [call] {
+      return call.may_be_reading == nullptr || call.may_be_reading(call.thread_id);
+    };
+    if (!co_await run_on_worker(inspection_workers_, may_be_reading)) read_heads_.end_call(key.inode, key.thread_id);
   }
 }
 

@@ -36,8 +36,9 @@ class SplitIoTracker {
     // Returns at most `max_length` of the bytes that the call writes after this request.
     using NextBytesReader = std::function<Task<Result<Buffer>>(uint64_t max_length)>;
 
-    // Required for a write whose call is known to continue, or has a source.
+    // Required for a write whose call is known to continue.
     void set_next_bytes_reader(NextBytesReader reader) { read_next_bytes_ = std::move(reader); }
+    void set_spliced_bytes(SplicedBytes bytes) { spliced_bytes_ = std::move(bytes); }
     // For a write at its offset, on arrival. Lets the request that ends there complete its last block with `payload`.
     void offer_first_bytes(FileHandle handle, const Buffer& payload);
 
@@ -63,6 +64,7 @@ class SplitIoTracker {
     Condition previous_finished_;
     Condition next_arrived_;
     NextBytesReader read_next_bytes_;
+    SplicedBytes spliced_bytes_;
     FileHandle offered_handle_ = 0;
     Buffer offered_bytes_;
     std::unique_ptr<Split> split_;
@@ -159,6 +161,9 @@ class SplitIoTracker {
   // True if requests wait for the range lock of `key`, and `call.thread_id` is blocked outside its system call or on
   // one of those requests.
   Task<bool> is_blocked_outside_call(Key key, CallContinuation call);
+  // If requests wait for the range lock of a copy whose thread is blocked before its next part, this writes the rest of
+  // that block and releases the lock. The kernel checks for a signal before that wait, and not after it.
+  Task<> complete_block_of_blocked_copy(Key key, uint64_t request_id, CallContinuation call, bool may_wait_for_page);
   Task<> erase_split_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length);
   Task<Result<uint64_t>> write_request(Key key, InFlightRequest& in_flight_request, Buffer data, CallContinuation call,
                                        FileWriteOptions options, Caller caller);

@@ -127,11 +127,10 @@ SubmittedWrites find_submitted_writes(const Transfer& transfer, const Buffer& pa
   return found;
 }
 
-std::optional<bool> has_unsent_vectors(const Transfer& transfer, const Buffer& payload) {
+std::optional<bool> may_have_unsent_vectors(const Transfer& transfer, const Buffer& payload) {
   const Result<SystemCall> system_call = get_system_call(transfer.thread_id);
   if (!system_call.is_ok())
     return system_call.get_code() == ErrorCode::kUnavailable ? std::nullopt : std::optional(false);
-  const bool waits_for_page = is_waiting_for_page(transfer.thread_id);
   bool has_longer_write = false;
   bool has_ended_write = false;
   for (const TransferCall& call : list_writes(transfer.thread_id, *system_call)) {
@@ -141,8 +140,7 @@ std::optional<bool> has_unsent_vectors(const Transfer& transfer, const Buffer& p
     has_ended_write |= length == transfer.length;
   }
   // Either can be the entry of an earlier call. Only the submission of a worker can have been reused already.
-  if (waits_for_page) return has_longer_write || (system_call->is_in_io_uring_worker && !has_ended_write);
-  return has_longer_write && !has_ended_write;
+  return has_longer_write || (system_call->is_in_io_uring_worker && !has_ended_write);
 }
 
 }  // namespace dcfs::fuse

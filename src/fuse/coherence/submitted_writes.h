@@ -16,8 +16,8 @@ struct SubmittedWrites {
 
 // Blocks like get_call_segments(). Finds nothing if the thread cannot be traced.
 SubmittedWrites find_submitted_writes(const Transfer& transfer, const Buffer& payload);
-// For a write at its offset whose thread sleeps uninterruptibly. True if the thread is submitting a vectored write that
-// continues after `transfer`, or may be. Returns nothing if the thread is runnable again. It blocks in the same way.
-std::optional<bool> has_unsent_vectors(const Transfer& transfer, const Buffer& payload);
+// For a write at its offset whose thread waits for a page. False unless the thread may be submitting a vectored write
+// that continues after `transfer`. Returns nothing if the thread is runnable again. It blocks in the same way.
+std::optional<bool> may_have_unsent_vectors(const Transfer& transfer, const Buffer& payload);
 
 }  // namespace dcfs::fuse

@@ -313,14 +313,10 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
     const auto pending_request = state_.split_io_tracker.record_pending_request(transfer.inode, transfer.thread_id);
     const std::map<uint64_t, Range>& copies = open_files_.at(handle).declined_copies;
     const auto copy = copies.contains(transfer.thread_id) ? std::optional(copies.at(transfer.thread_id)) : std::nullopt;
-    if (const std::optional<Buffer> next_bytes =
+    if (const std::optional<SplicedBytes> next_bytes =
             co_await read_next_spliced_bytes(file_system_, state_, transfer, payload.data, copy, inspection_workers_)) {
-      call.may_continue = call.has_max_length = call.has_source = !next_bytes->empty();
-      in_flight_request.set_next_bytes_reader(
-          [bytes = *next_bytes, thread_id = transfer.thread_id](uint64_t) -> Task<Result<Buffer>> {
-            // Only a signal wakes the thread before the reply, and that ends the call after this request.
-            co_return get_thread_status(thread_id).state == ThreadStatus::State::kSleeping ? bytes : Buffer();
-          });
+      call.may_continue = !next_bytes->bytes.empty();
+      in_flight_request.set_spliced_bytes(*next_bytes);
     }
   }
   if (call.will_continue)

@@ -110,12 +110,13 @@ void visit_all_mount_tables(const TableVisitor& visit_table) {
     NamespaceSearch(visit_table, own_namespace.has_value()).visit_tables();
 }
 
-// Returns the ids of the mount of `path` in mountinfo and for listmount(2), if it is on `device`.
+// Returns the ids of the mount of `path` in mountinfo and for listmount(2), if it is its root and on `device`.
 std::optional<std::pair<uint64_t, uint64_t>> read_mount_ids(const std::string& path, dev_t device) {
   const auto read_id = [&](unsigned mask) -> std::optional<uint64_t> {
     struct statx status{};
     if (::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, mask, &status) != 0 ||
-        makedev(status.stx_dev_major, status.stx_dev_minor) != device) {
+        makedev(status.stx_dev_major, status.stx_dev_minor) != device ||
+        !(status.stx_attributes & STATX_ATTR_MOUNT_ROOT)) {
       return std::nullopt;
     }
     return status.stx_mnt_id;
@@ -140,11 +141,12 @@ MountPointPaths list_all_mount_points(dev_t device) {
 bool has_hidden_mount(dev_t device, const std::set<uint32_t>& process_ids) {
   std::set<std::pair<uint64_t, uint64_t>> mount_ids;
   for (const uint32_t process_id : process_ids) {
-    std::vector<std::string> links{"cwd", "root"};
-    for (const ProcessDescriptor descriptor : list_descriptors_on_device(process_id, device))
-      links.push_back(fmt::format("fd/{}", descriptor.number));
-    for (const std::string& link : links) {
-      if (const auto ids = read_mount_ids(fmt::format("/proc/{}/{}", process_id, link), device)) mount_ids.insert(*ids);
+    // Another user could otherwise make the lookups of all processes fail.
+    if (get_file_system_user_id(process_id) != 0) continue;
+    for (const ProcessDescriptor descriptor : list_descriptors_on_device(process_id, device)) {
+      if (get_inode_id(descriptor)) continue;  // It lacks O_PATH.
+      if (const auto ids = read_mount_ids(fmt::format("/proc/{}/fd/{}", process_id, descriptor.number), device))
+        mount_ids.insert(*ids);
     }
   }
   const auto erase_visible_mounts = [&](const MountTable& table) {

@@ -15,8 +15,8 @@ using MountPointPaths = std::set<std::filesystem::path>;
 MountPointPaths list_own_mount_points(dev_t device);
 // The same for all namespaces that the kernel lets this process find. It can block.
 MountPointPaths list_all_mount_points(dev_t device);
-// True if one of the processes has a descriptor, or its working or root directory, on a mount of `device` that none of
-// those namespaces has, as in a tree from open_tree(2). It can block.
+// True if a process of root among `process_ids` has a descriptor like that from open_tree(2): with O_PATH, and of the
+// root of a mount of `device` that none of those namespaces has. It can block.
 bool has_hidden_mount(dev_t device, const std::set<uint32_t>& process_ids);
 
 // Detects the changes of this process's mount namespace.

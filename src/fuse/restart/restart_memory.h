@@ -36,8 +36,7 @@ class RestartMemory {
     std::array<TimePoint, 10> restart_times;  // The latest ones, in ascending order.
     uint64_t mount_size;
     std::array<char, 256 * kKiB> mount;  // An encoded InheritedMount.
-    // Set only for a mount with a SyncDevice.
-    dev_t mount_device;
+    dev_t mount_device;                  // Set only for a mount with a SyncDevice.
     std::array<char, PATH_MAX> mount_path;
     uint64_t root_inode;  // The mounted directory. 0 stands for the root directory of the file system.
     uint64_t client_id;
@@ -47,6 +46,8 @@ class RestartMemory {
     // The supervisor that is raising cached sizes, or 0, and how often one has begun to (raised_sizes.h).
     std::atomic<pid_t> raising_process_id;
     std::atomic<uint64_t> raise_count;
+    dev_t raised_device;             // That of the mount.
+    uint64_t corrected_raise_count;  // The mount has lowered all sizes after that many.
   };
 
   static Result<RestartMemory> create();

@@ -150,9 +150,10 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const Ke
     return make_system_error(errno, "cannot configure /dev/fuse");
   }
   create_parallel_reader();
+  mount_point_.get_path().native().copy(restart_memory_.get_header().mount_path.data(), PATH_MAX - 1);
+  restart_memory_.get_header().raised_device = mount_point_.get_device();
   if (!sync_device_) return {};
   restart_memory_.get_header().mount_device = mount_point_.get_device();
-  mount_point_.get_path().native().copy(restart_memory_.get_header().mount_path.data(), PATH_MAX - 1);
   release_responder_.emplace(
       get_descriptor(), get_receive_buffer_size() - kRequestOffset, [this] { std::ignore = dispatch_request(); },
       request_slots_, [this] { parallel_reader_->deactivate(); });

@@ -297,7 +297,10 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
         // The predecessor may have lowered the kernel's size after a queued write was submitted.
         sizes.record_shrink(file.inode, sizes.files_.at(file.inode));
       }
-      sizes.size_tasks_.spawn(sizes.update(file.inode));
+    }
+    for (const auto& [handle, file] : server.files_.value().open_files_) {
+      if (!server.state_.value().raised_sizes.may_be_raised(file.inode))
+        sizes.size_tasks_.spawn(sizes.update(file.inode));
     }
   }
 

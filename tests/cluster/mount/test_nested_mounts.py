@@ -18,6 +18,7 @@ from system_calls import (
     RENAME_EXCHANGE,
     expect_errno,
     forbid_system_call,
+    open_descriptor,
     rename_with_flags,
     requires_root,
     run_in_child,
@@ -292,3 +293,14 @@ def test_a_nested_mount_in_a_detached_tree_follows_remote_renames(mounts, looked
             assert os.listdir(second / target / "nested") == []
     finally:
         os.close(tree)
+
+
+def test_a_lazily_unmounted_bind_mount_fails_no_lookup(mounts, tmp_path):
+    first, second = mounts
+    (second / "current").mkdir()
+    run_command("mount", "--bind", second, tmp_path)
+    with open_descriptor(tmp_path, os.O_RDONLY):
+        run_command("umount", "--lazy", tmp_path)
+        (first / "current").rename(first / "old")
+        (first / "current").mkdir()
+        assert LIBC.access(bytes(second / "current"), os.F_OK) == 0

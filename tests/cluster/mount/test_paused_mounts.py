@@ -1,5 +1,6 @@
 """Calls that take the end of a file from its cached size, on a mount that does not run."""
 
+import contextlib
 import os
 import random
 import time
@@ -93,14 +94,20 @@ def test_pauses_change_no_answer_about_an_unchanged_file(cluster):
     run_in_children(lambda function, *arguments: function(*arguments), calls)
 
 
-def test_a_successor_lowers_the_size_that_a_supervisor_has_raised(cluster, monkeypatch):
+def test_a_successor_lowers_a_raised_size_to_the_present_one(cluster, monkeypatch):
     monkeypatch.setattr(Cluster, "restarts_mounts", True)
-    mount = cluster.mount()
-    (mount / "file").write_bytes(b"data")
-    with open_descriptor(mount / "file", os.O_RDONLY) as descriptor:
-        time.sleep(0.1)
-        with cluster.pause_mount(mount):
-            wait_until(lambda: get_cached_size(descriptor) != 4)
-            crash_and_restart(mount)
-        assert send_from(descriptor, 0) == b"data"
-        wait_until(lambda: get_cached_size(descriptor) == 4)
+    first, second = cluster.mount(), cluster.mount()
+    names = [str(index) for index in range(20)]
+    for name in names:
+        (first / name).write_bytes(b"old")
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(len(names)) as pool:
+        descriptors = [stack.enter_context(open_descriptor(second / name, os.O_RDONLY)) for name in names]
+        with cluster.pause_mount(second):
+            for name in names:
+                with open(first / name, "ab") as file:
+                    file.write(b" new")
+            calls = [pool.submit(send_from, descriptor, 0) for descriptor in descriptors]
+            time.sleep(0.2)
+            crash_and_restart(second)
+        assert {call.result() for call in calls} == {b"old new"}
+        wait_until(lambda: set(map(get_cached_size, descriptors)) == {7})

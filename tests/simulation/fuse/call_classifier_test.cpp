@@ -65,6 +65,21 @@ TEST_F(CallClassifierTest, TheEndOfAnUntracedOrUnrelatedCallIsUnknown) {
   EXPECT_EQ(classify_write(kOffset, kMaxLength), kUnknown);
 }
 
+TEST_F(CallClassifierTest, AWorkerThatGetsItsPageAndThenSleepsHasEndedItsWrite) {
+  caller_.set_call(SYS_io_uring_enter, {}, /*program_counter=*/0);
+  caller_.files["wchan"] = "folio_wait_bit_common";
+  for (const Duration stall_duration : {Duration(1s), Duration(1min)}) {
+    const bool is_blocked = run_task([&] {
+      const auto has_later_request = [this, end_time = get_time() + stall_duration] {
+        caller_.files["status"] = get_time() < end_time ? "\nState:\tD" : "\nState:\tS";
+        return false;
+      };
+      return is_blocked_before_next_part(make_write(kOffset, 1000), Buffer(), has_later_request, workers_);
+    });
+    EXPECT_EQ(is_blocked, stall_duration == 1min);
+  }
+}
+
 TEST_F(CallClassifierTest, RecognizesAMoveByRenameatAndRenameat2) {
   for (const int64_t number : {SYS_renameat, SYS_renameat2}) {
     // A path is read up to the end of its page.
