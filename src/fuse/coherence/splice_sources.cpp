@@ -7,6 +7,7 @@
 #include <bit>
 #include <climits>
 
+#include "common/inode_number.h"
 #include "fuse/procfs/caller_inspector.h"
 #include "fuse/procfs/foreign_descriptors.h"
 
@@ -53,6 +54,8 @@ std::optional<SplicePosition> find_position(const Transfer& transfer, std::optio
   const auto file =
       CallerInspector::get_current().get_target_attributes(thread_id, fmt::format("fd/{}", descriptor.number));
   if (!file.is_ok() || !S_ISREG(file->stx_mode)) return std::nullopt;
+  // The rest of the block can be source bytes that the kernel has yet to read, also through another mount.
+  if (file->stx_ino == to_inode_number(transfer.inode)) return std::nullopt;
   const bool is_on_mount = makedev(file->stx_dev_major, file->stx_dev_minor) == device;
   const std::optional<InodeId> inode =
       is_on_mount ? get_inode_id({static_cast<uint32_t>(thread_id), descriptor.number}) : std::nullopt;

@@ -9,12 +9,14 @@ import os
 import signal
 import socket
 import struct
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
 from harness import MIB, kill_processes, run_command, wait_until
+from io_uring import Ring
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import (
     BLOCK_SIZE,
@@ -30,6 +32,7 @@ from system_calls import (
     transfer_asynchronously,
     try_lock,
 )
+from test_cached_sizes import get_cached_size
 from test_mapping_races import requires_x86_64
 from test_nested_mounts import send_detached_tree
 from test_split_calls import FILE_SIZE, OFFSET, StallingBuffer, read_blocks
@@ -224,3 +227,67 @@ def test_a_mutex_in_a_mapped_file_wakes_a_waiter_on_another_mount(mounts):
     has_finished = run_in_child(has_waiter_finished)
     with expect_known_failure():
         assert has_finished
+
+
+@requires_root
+@requires_x86_64
+@mark_known_issue("an ambiguous append fills a hole that a reader has seen", is_race=True)
+def test_an_append_with_a_reused_entry_fills_no_hole_that_was_read(cluster, mounts):
+    first, second, third = (*mounts, cluster.mount())
+    ring, record = Ring(1), bytearray(b"a" * BLOCK_SIZE)
+    with (
+        ThreadPoolExecutor() as pool,
+        open_descriptor(second / "file", os.O_CREAT | os.O_RDWR) as other,
+        open_descriptor(first / "file", os.O_WRONLY) as descriptor,
+    ):
+        ring.submit_write(descriptor, head := bytearray(b"o" * BLOCK_SIZE), 0)  # It waits for the reply to a POLL.
+        assert ring.wait_for_result() == len(head)
+        os.pwrite(other, head, 0)
+        os.fsync(other)
+        with cluster.pause_mount(first):
+            ring.submit_write(descriptor, record, 0, os.RWF_APPEND)
+            ring.erase_entries()
+            time.sleep(0.05)
+            extension = pool.submit(os.pwrite, other, head, 3 * BLOCK_SIZE)
+            time.sleep(0.2)
+            read = pool.submit((third / "file").read_bytes)
+            wait([read], timeout=0.5)
+        extension.result()
+        result, offset = ring.wait_for_result(), os.pread(other, MIB, 0).find(b"a")
+    with expect_known_failure():
+        assert result < 0 or read.result()[offset : offset + 1] != b"\0"
+
+
+@requires_root
+@mark_known_issue("the supervisor of a paused mount raises the size that FIONREAD uses", is_race=True)
+def test_fionread_on_a_paused_mount_gives_the_size_of_an_unchanged_file(cluster):
+    mount = cluster.mount()
+    (mount / "file").write_bytes(b"data")
+    with open_descriptor(mount / "file", os.O_RDONLY) as descriptor:
+        time.sleep(0.1)
+        with cluster.pause_mount(mount):
+            time.sleep(2.5)
+            size = get_cached_size(descriptor)
+    with expect_known_failure():
+        assert size == 4
+
+
+@requires_root
+@pytest.mark.usefixtures("private_mount_namespace")
+@mark_known_issue("the first lookup of a moved directory with a mount in another namespace gives EINTR", is_race=True)
+def test_the_old_name_above_a_mount_in_another_namespace_gives_enoent(mounts):
+    first, second = mounts
+    (first / "old/volume").mkdir(parents=True)
+    command = [
+        "unshare",
+        "--mount",
+        "sh",
+        "-c",
+        'mount -t tmpfs tmpfs "$0" && echo && read line',
+        second / "old/volume",
+    ]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as container:
+        assert container.stdout.readline() == b"\n"
+        (first / "old").rename(first / "new")
+        with expect_known_failure(errno.EINTR):
+            assert not (second / "old").exists()
