@@ -45,6 +45,9 @@ An untraced mount also refused each call for 25 s while a thread that had change
 - Mappings and `sendfile` share the pages and the size. They get the snapshot while a call runs, and the old size while it is restored.
 - A call that lasts over 20 s, or spans a restart, is forgotten. An upgrade waits for the calls that began within the last 5 s.
 - io_uring is as in release 0.5.0, where 1 of 1,345 reads was wrong. It can also take a snapshot that another call has loaded. The mount cannot tell its second call from a new operation.
-- If a write on the same mount has overtaken a call and waits for its page, the size cannot be restored, and the READ fails with `EINTR`.
+- The size cannot be lowered while a write on the same mount has its reply and waits for the page, so the READ fails (E42). That follows another client's shrink, or a write that has overtaken a call.
+  Answering such a READ on Linux 7.3 gave zeros in `sendfile`, so that kernel too raises the size after it has dropped the pages.
+  An inspected write therefore waits for up to 2 s for the calls. With the mount paused for three quarters of the time, that ended the errors in 6 of 6 runs of 14 s; 2 of 6 had failed before.
+  Not tried: admitting a call only after the last write's thread has left.
 - From reading Linux 6.12: a call keeps references to earlier pages while it waits for a later one. If the file is truncated and rewritten meanwhile, it can cut such a page at the new size, as on a local file system.
 - Before Linux 6.6, callers outside the PID namespace keep the page cache. Their call counts as ended whenever none of them has a READ in progress.

@@ -14,6 +14,7 @@ constexpr Duration kMaxCallDuration = timeouts::kRecallProgressTimeout;
 // A stalled call must not make an upgrade fail, which it does after twice this time.
 constexpr Duration kMaxUpgradeDelay = 5s;
 constexpr Duration kMaxCpuTimeBeforeSizeRead = 2ms;
+constexpr Duration kMaxLocalWriteDelay = 2s;
 constexpr Duration kMinCheckInterval = 100us;
 constexpr Duration kMaxCheckInterval = 5ms;
 // Threads that have exited leave their calls behind.
@@ -149,6 +150,16 @@ Task<> ReadCalls::wait_until_independent_or_blocked(std::function<bool()> may_wa
   while (depends_on_size() && !(finished_check_number_ > check_count && has_blocked_call_ && may_wait_for_caller()) &&
          co_await changed_.wait_until(deadline)) {
   }
+}
+
+Task<> ReadCalls::wait_for_young_calls() {
+  const auto is_young = [this, last_id = last_call_id_](const auto& entry) {
+    const Call& call = entry.second;
+    return call.id <= last_id && depends_on_size(call, tail_.size) &&
+           get_time() < call.start_time + kMaxLocalWriteDelay;
+  };
+  const std::shared_ptr<void> checks = begin_checks();
+  while (std::ranges::any_of(calls_, is_young)) co_await changed_.wait_until(get_time() + kMaxCheckInterval);
 }
 
 Task<> ReadCalls::remove_ended_calls() {

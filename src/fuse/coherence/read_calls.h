@@ -63,6 +63,8 @@ class ReadCalls : public std::enable_shared_from_this<ReadCalls> {
   Task<> wait_until_independent(uint64_t size);
   // The same for the tail's size, but it returns once a call sleeps and `may_wait_for_caller` is true.
   Task<> wait_until_independent_or_blocked(std::function<bool()> may_wait_for_caller);
+  // Waits for the calls that read the tail's block, until each has lasted 2 s.
+  Task<> wait_for_young_calls();
   // Waits briefly until each call has been checked for its end.
   Task<> remove_ended_calls();
 

@@ -118,6 +118,8 @@ class SplitIoTracker {
   void end_aborted_writes(InodeId inode);
   // A thread that was killed between two requests sends nothing further.
   void end_calls_of_exited_threads();
+  // True if a call on the file is between two requests, and so may keep a range locked.
+  bool has_split_call(InodeId inode) const { return splits_.lower_bound({inode}) != splits_.lower_bound({inode + 1}); }
   // For a mount that reads no further request: writes the last bytes of the calls that now return a short count.
   Task<> complete_all_writes();
   // Tells that no append of another thread to `inode` continues.

@@ -280,6 +280,12 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
     co_return {};
   }
   const auto pending_request = state_.split_io_tracker.record_pending_request(inode, transfer.thread_id);
+  // After the reply, the thread can wait for a page, which keeps a read that it has overtaken from restoring its size.
+  if (const auto reads = state_.sizes.find_read_calls(inode); reads && reads->depends_on_size() &&
+                                                              reads->get_tail().size < transfer.get_end() &&
+                                                              !state_.split_io_tracker.has_split_call(inode)) {
+    co_await reads->wait_for_young_calls();
+  }
   co_await state_.sizes.prepare_write_reply(inode, request.get_caller().pid, {transfer.offset, transfer.get_end()},
                                             shrink_count);
   state_.sizes.record_write(inode, transfer.get_end(), write.may_append());

@@ -3,12 +3,32 @@
 import os
 import time
 
+import pytest
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import BLOCK_SIZE, allocate_range, requires_root
+from test_cached_reads import check_reads_beside_changes, check_reads_while_two_mounts_append_and_shrink
 from test_late_replies import PUNCH_MODE, create_late_executor
+from test_mapping_races import requires_x86_64
 from test_mappings import map_file, repeat_for
 
 pytestmark = requires_root
+with_cached_reads = pytest.mark.parametrize(
+    "common_mount_options", [("readonly_mmap",)], ids=["readonly_mmap"], indirect=True
+)
+
+
+@with_cached_reads
+@mark_known_issue("a write that waits for a page keeps a read from lowering the size", is_race=True)
+def test_cached_reads_return_whole_records_while_two_mounts_append_and_shrink(mounts):
+    check_reads_while_two_mounts_append_and_shrink(mounts, expect_known_failure)
+
+
+@requires_x86_64
+@with_cached_reads
+@mark_known_issue("a write that waits for a page keeps a read from restoring its size", is_race=True)
+def test_cached_reads_succeed_beside_asynchronous_overwrites_on_their_mount(mounts):
+    with expect_known_failure():
+        check_reads_beside_changes(mounts[0], mounts[:1], ["submit"])
 
 
 @mark_known_issue("a punch discards a store into its hole that precedes its return", is_race=True)

@@ -199,7 +199,7 @@ def check_stalled_read(cluster, path, change_file, new_data):
 
 @pytest.mark.parametrize("mount_index", [0, 1], ids=["local", "remote"])
 @pytest.mark.parametrize("new_size", [MIB - 5000, MIB + 50, MIB + 5000])
-def test_a_stalled_cached_read_delays_no_change_and_ends_like_one_version(cluster, mounts, mount_index, new_size):
+def test_a_stalled_cached_read_blocks_no_change_and_ends_like_one_version(cluster, mounts, mount_index, new_size):
     def rewrite_file():
         with open_descriptor(mounts[mount_index] / "file", os.O_WRONLY) as writer:
             if new_size < os.fstat(writer).st_size:
@@ -288,7 +288,8 @@ def test_the_audit_workload_gets_no_wrong_answer_across_a_pause_and_an_upgrade(c
     assert summary["calls"] > 0 and summary["wrong"] == summary["error"] == 0, log_path.read_text()
 
 
-def test_cached_reads_return_whole_records_while_two_mounts_append_and_shrink(mounts):
+def check_reads_while_two_mounts_append_and_shrink(mounts, error_context):
+    """Only the check for failed and short reads runs in `error_context`."""
     min_size, record_size = 5000, 1000
     (mounts[0] / "file").write_bytes(b"x" * min_size)
 
@@ -302,7 +303,9 @@ def test_cached_reads_return_whole_records_while_two_mounts_append_and_shrink(mo
     def read_file(mount):
         with open_descriptor(mount / "file", os.O_RDONLY) as descriptor:
             for _ in repeat_for(DURATION):
-                data = read_once(descriptor)
+                with error_context():
+                    data = read_once(descriptor)
+                    assert len(data) >= min_size
                 assert data.count(0) == 0 and data.startswith(b"x" * min_size)
                 assert len(data) % record_size == 0 or len(data) % BLOCK_SIZE == 0
 
