@@ -127,9 +127,7 @@ Status Channel::create_session(const std::string& libfuse_options, const fuse_lo
 
 Status Channel::start_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
                               const fuse_lowlevel_ops& operations, const ChannelState* inherited) {
-  // An inherited connection keeps the mode in its saved INIT request, whatever the default of this release is.
-  can_map_direct_io_files_ =
-      !fuse_options.refuses_writable_mappings && (fuse_options.allows_writable_mappings || inherited != nullptr);
+  can_map_direct_io_files_ = !fuse_options.refuses_writable_mappings;
   if (inherited) DCFS_RETURN_IF_ERROR(create_session(fuse_options.libfuse_options, operations));
   DCFS_ASSIGN_OR_RETURN(restart_memory_,
                         inherited ? RestartMemory::attach(UniqueDescriptor(inherited->restart_memory_descriptor))
@@ -237,8 +235,9 @@ Status Channel::mount_session(const std::filesystem::path& mount_point, const Ke
       // The option `async` makes writes much faster, and is off because syncfs(2) then succeeds without a commit. Turn
       // it on if all programs use fsync(2), msync(2) or close(2) instead (journal/bugs/syncfs-commits-nothing.md).
       libfuse_options += ",sync";
+      can_map_direct_io_files_ = false;
       DCFS_LOG_INFO(
-          "this mount commits each write, but no store to a mapping, because it gets no sync or syncfs: {}. "
+          "this mount commits each write and refuses writable shared mappings, because it gets no sync or syncfs: {}. "
           "If no program relies on those calls, pass -o async",
           reason);
     }
@@ -360,12 +359,6 @@ void Channel::process_request(std::span<char> bytes) {
     init_request_.assign(bytes.data(), bytes.size());
     if (init_handler_) init_handler_();
     can_map_direct_io_files_ &= (init.flags & FUSE_INIT_EXT) && (init.flags2 & kAllowSharedMmapFlag);
-    if (!can_map_direct_io_files_) {
-      DCFS_LOG_INFO(
-          "a shared mapping of a writable descriptor gives ENODEV on this mount. To allow it, mount with -o {} on "
-          "Linux 6.6 or later",
-          kWritableMappingOption);
-    }
   } else if (header->opcode == FUSE_WRITE && commits_each_write_) {
     reinterpret_cast<fuse_write_in*>(header + 1)->flags |= O_DSYNC;
   } else if (header->opcode == FUSE_SYNCFS && !sync_device_) {  // Otherwise libfuse answers ENOSYS.

@@ -57,8 +57,8 @@ class Channel {
   static void* get_context(fuse_req_t request) { return static_cast<Channel*>(fuse_req_userdata(request))->context_; }
   const MountPoint& get_mount_point() const { return mount_point_; }
   uint32_t get_max_io_size() const { return max_io_size_; }
-  // False before Linux 6.6, and without the option writable_mmap. All writable descriptors have direct_io, so no
-  // mapping can then be shared and writable.
+  // False before Linux 6.6, with the option readonly_mmap, and by default without a block device. All writable
+  // descriptors have direct_io, so no mapping can then be shared and writable.
   bool can_map_direct_io_files() const { return can_map_direct_io_files_; }
   int get_descriptor() const { return fuse_session_fd(session_); }
   // Null if the kernel sends SYNCFS, or if the mount has no block device.

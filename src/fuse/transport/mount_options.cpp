@@ -44,10 +44,8 @@ struct DaemonOption {
 };
 
 constexpr auto kDaemonOptions = std::to_array<DaemonOption>({
-    // It allows writable shared mappings, and is off because the kernel can lose stores to them without an error. Turn
-    // it on for numpy.memmap with r+, SQLite's WAL mode or LMDB (journal/read-only-mappings.md).
-    {kWritableMappingOption, &KernelOptions::allows_writable_mappings},
-    // It selects the default, and overrides the previous option.
+    // It removes all races of stores to mappings, and is off because numpy, SQLite and LMDB need such mappings by
+    // default. Turn it on if no program on the mount does (journal/read-only-mappings.md).
     {"readonly_mmap", &KernelOptions::refuses_writable_mappings},
     // It lets a mount start that cannot inspect its callers, and is off because some valid calls then fail. Turn it on
     // to mount without root (journal/caller-inspection.md).

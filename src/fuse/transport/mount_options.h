@@ -9,15 +9,12 @@
 
 namespace dcfs::fuse {
 
-inline constexpr std::string_view kWritableMappingOption = "writable_mmap";
-
 struct KernelOptions {
   std::string source;            // For the mount table.
   std::string libfuse_options;   // The argument of libfuse's -o.
   uint64_t mount_flags = 0;      // The same options for mount(2).
   bool has_sync_mode = false;    // The options include `sync` or `async`.
   bool is_asynchronous = false;  // The last of those two is `async`.
-  bool allows_writable_mappings = false;
   bool refuses_writable_mappings = false;
   bool is_unprivileged = false;  // The mount also serves callers that it cannot see or trace.
   bool forces_sync_device = false;
