@@ -18,3 +18,11 @@ so most hosts run a path that no test ran: the test machine has Linux 7.3.
 - Two tests of stalled writes hung. On Linux 7.3 an open without `direct_io` waits in `fuse_file_cached_io_open` for the parallel direct writes in progress. Kernels before 6.6 have no
   such wait. Giving up parallel writes would avoid it, but slow every shared file, so the variant of that test opens its readers first.
 - The test of stalled reads does not apply: a cached read takes its pages before it touches the buffer that stalls it.
+
+## Why it is not the default
+
+The commit "Refuse writable shared mappings unless the mount has -o writable_mmap" makes it the default, and the next one reverts that. It would end L4, L7, L25 and L62 on default mounts.
+But each `read` of a read-only descriptor would then use the page cache, which [is still not exact](cached-reads.md#what-remains) for io_uring, across a restart, or beside a shrink. A wrong `read` is worse than L4.
+
+The mount's tests were run once on that commit, before the later fixes of cached reads. Most failures were `ENODEV` from tests that need the option. These others were not examined or remain:
+`test_a_stalled_write_shows_no_torn_block` hangs in its `open`, `test_a_stalled_read_returns_no_torn_block` fails for vectored calls, and `stress-ng` did not end within 150 s.
