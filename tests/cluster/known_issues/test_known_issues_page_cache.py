@@ -4,17 +4,40 @@ import os
 import time
 
 import pytest
+from harness import MIB, Cluster, wait_until
 from known_issue import expect_known_failure, mark_known_issue
-from system_calls import BLOCK_SIZE, allocate_range, requires_root
-from test_cached_reads import check_reads_beside_changes, check_reads_while_two_mounts_append_and_shrink
+from system_calls import BLOCK_SIZE, allocate_range, open_descriptor, requires_root
+from test_cached_reads import (
+    check_reads_beside_changes,
+    check_reads_while_two_mounts_append_and_shrink,
+    check_stalled_read,
+)
 from test_late_replies import PUNCH_MODE, create_late_executor
 from test_mapping_races import requires_x86_64
 from test_mappings import map_file, repeat_for
+from test_mount_restart import crash_and_restart, list_process_ids
 
 pytestmark = requires_root
 with_cached_reads = pytest.mark.parametrize(
     "common_mount_options", [("readonly_mmap",)], ids=["readonly_mmap"], indirect=True
 )
+
+
+@with_cached_reads
+@mark_known_issue("a restarted mount does not know the running reads", is_race=True)
+def test_a_cached_read_across_a_restart_has_the_size_of_its_version(cluster, monkeypatch):
+    writing_mount, new_data = cluster.mount(), b"n" * (MIB + 5000)
+    monkeypatch.setattr(Cluster, "restarts_mounts", True)
+    mount = cluster.mount()
+    wait_until(lambda: list_process_ids(mount))
+
+    def restart_and_extend():
+        crash_and_restart(mount)
+        with open_descriptor(writing_mount / "file", os.O_WRONLY) as writer:
+            os.pwrite(writer, new_data, 0)
+
+    with expect_known_failure():
+        check_stalled_read(cluster, mount / "file", restart_and_extend, new_data)
 
 
 @with_cached_reads
