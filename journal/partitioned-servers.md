@@ -10,7 +10,7 @@ Each case has two histories that give a set of servers the same disks and the sa
 | U11 | The manager has lost its quorum | Servers keep serving reads | Only this server is cut off, and a key was revoked |
 
 E71 is the converse. More than P silent domains may be destroyed, or may run a later generation. Dropping them from the witnesses after their rebuild was proposed, but the
-superseded side would do the same, which is the loss of L47. So only the operator's `remove --force` ends that suspension.
+superseded side would do the same, which is the loss of L47. So only the operator's `remove --force` ends that suspension (`SilentWitnessKnownIssueTest`).
 
 ## Others that stay open
 

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import make_data, run_dcfs, wait_until
+from known_issue import expect_known_failure, mark_known_issue
 from test_metadata_recovery import back_up, erase_stores, list_replica_stores, start_servers
 
 COPY_IDS = range(5)
@@ -195,3 +196,28 @@ def test_a_rehearsal_serves_its_clients_although_a_listed_machine_has_missed_the
     copy.run_client_command("usage", "/")
     start_servers(copy, COPY_IDS[:1])
     copy.wait_for_state(0, "up")
+
+
+@mark_known_issue("a blank machine that lists only an absent server's address looks like its replacement", is_race=True)
+def test_a_blank_machine_that_lists_only_itself_ignores_the_cluster_of_an_absent_server(original, copy):
+    original.kill_servers(0)
+    original.wait_for_state(0, "down", "out")
+    config = get_server_config(copy, 0)
+    config.write_text(config.read_text().replace(get_address(copy, 0), get_address(original, 0)))
+    set_seeds(config, [get_address(original, 0)])
+    start_servers(copy, [0])
+    deadline = time.monotonic() + CONTACT_DURATION
+    with expect_known_failure():
+        while time.monotonic() < deadline:
+            assert get_state(original, 0) != "up"
+
+
+@mark_known_issue("blank drives have no record of the revocations since the backup")
+def test_a_restore_on_blank_drives_does_not_revive_the_revoked_shared_client(original, copy):
+    backup = back_up(original)
+    original.run_client_command("credential revoke", "shared-client")
+    start_servers(copy, COPY_IDS)
+    assert "may not record the revocations" in copy.run_client_command("metadata restore", "--rehearsal", backup).stdout
+    result = copy.run_client_command("usage", "/", check=False)
+    with expect_known_failure():
+        assert result.returncode != 0

@@ -57,6 +57,22 @@ TEST_F(PartitionKnownIssueTest, ASupersededQuorumConfirmsNoChangeThatIsDropped) 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(is_kept, is_confirmed), "is_kept");
 }
 
+// E71
+TEST(SilentWitnessKnownIssueTest, DeletionsContinueAfterThreeServersAreDestroyedTogether) {
+  SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/14);
+  options.settings["metadata.shards"] = "1";
+  RecoveryFixture fixture(options);
+  std::vector<ServerId> lost_servers = fixture.list_running_servers();
+  const auto status = fixture.get_status();
+  for (const ServerId id : status.replica_servers()) std::erase(lost_servers, id);
+  lost_servers.resize(3);
+  fixture.run_for(5s);
+  fixture.crash_servers(lost_servers);
+  fixture.run_for(1min);
+  const std::string suspension = fixture.get_status().deletion_suspension();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(suspension, ""), "suspension");
+}
+
 // U11
 TEST_F(PartitionKnownIssueTest, AServerWithoutContactRefusesARevokedKey) {
   add_volume("own");
