@@ -124,23 +124,31 @@ TEST(LateSuccessorTest, TheirPiecesAreCollectedAlthoughMoreMembersAreLostThanThe
   EXPECT_TRUE(cluster.wait_until_healthy());
 }
 
-// The rebuild gives the new drives other slots than their servers have in the backup.
+// The drains give the new drives other slots than their servers have in the backup.
 TEST(LateSuccessorTest, TheirPiecesAreCollectedAlthoughFailedDrivesOccupyTheirFailureDomains) {
   SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/8);
   options.settings["metadata.shards"] = "1";
   options.settings["layout.data_pieces"] = "4";
   RecoveryFixture fixture(options);
   SimulatedCluster& cluster = fixture.cluster;
-  for (int index = 0; index < 40; ++index) fixture.write_file(fmt::format("/{}", index), 128 * kKiB);
+  for (int index = 0; index < 100; ++index) fixture.write_file(fmt::format("/{}", index), 128 * kKiB);
   ASSERT_TRUE(fixture.back_up().is_ok());
   const std::vector<ServerId> replaced_ids{5, 6, 7};
-  for (const ServerId id : replaced_ids) {
-    cluster.wipe_server(id);
-    ASSERT_TRUE(cluster.wait_for_server_state(id, proto::OUT));
-    ASSERT_TRUE(cluster.wait_until_healthy());
-    cluster.start_server(id);
-    fixture.run_for(5s);
-  }
+  const std::vector<ServerId> temporary_ids{cluster.add_server(), cluster.add_server(), cluster.add_server()};
+  fixture.run_for(5s);
+  SimulatedClient& client = cluster.get_administrator();
+  const auto set_modes = [&](const std::vector<ServerId>& ids, proto::ServiceMode mode) {
+    for (const ServerId id : ids)
+      EXPECT_TRUE(cluster.run(client, [&] { return set_service_mode(*client.cluster, {id}, mode); }).is_ok());
+    fixture.run_for(1min);
+  };
+  set_modes(replaced_ids, proto::DRAINING);
+  for (const ServerId id : replaced_ids) cluster.wipe_server(id);
+  fixture.start_servers(replaced_ids);
+  fixture.run_for(5s);
+  set_modes(replaced_ids, proto::IN_SERVICE);
+  set_modes(temporary_ids, proto::DRAINING);
+  fixture.crash_servers(temporary_ids);
   fixture.crash_servers(replaced_ids);
   fixture.erase_stores(fixture.list_running_servers(), "");
   ASSERT_TRUE(fixture.restore().is_ok()) << fixture.output;
