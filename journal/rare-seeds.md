@@ -177,3 +177,10 @@ At commit fea3bb7d, seed 152 of the default run failed with one violation. Clien
 It noticed the loss at 1034.8, and an `fsync` through handle 30 reported it at 1041.0. That looks like [the report of an unseen loss](bugs/checker-refuses-earlier-loss.md), which the checker
 allows only after an `fsync` that has timed out. The operations on that file were not examined, so it is not proven. The checker is unchanged, and E58 stays open.
 Later commits changed the seed's timing, so its pass there proves nothing.
+
+## Release 0.5.0
+
+750 new seeds ran on db046438: 300 from 2000000, and 150 each from 2010000 with `--relays`, from 2020000 with `--rack-faults`, and from 2030000 with `--volumes --teams`.
+Only 2030075 failed, because [data that was stored again had no credit](bugs/stored-again-without-credit.md).
+
+`dcfs bench faults --restart-mounts --servers 6 --drives 1` ran for 8 minutes on 9a11b6ff, with 370,609 calls, 7 killed mounts and no violation.
