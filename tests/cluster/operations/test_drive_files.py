@@ -89,7 +89,9 @@ def test_a_drive_file_that_is_truncated_during_writes_returns(cluster):
         try:
             time.sleep(2)
             os.truncate(drive, 0)
+            start_time = time.monotonic()
             wait_for_reformat(cluster, drive)
+            assert time.monotonic() - start_time < 15
         finally:
             is_stopped.set()
         writer.result()
