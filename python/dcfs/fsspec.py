@@ -10,7 +10,7 @@ import posixpath
 import re
 import shutil
 import stat
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from fnmatch import fnmatchcase
 from pathlib import PurePosixPath
 from typing import IO, Any
@@ -48,6 +48,13 @@ _PATH_ERRORS = _ABSENCE_ERRORS | {errno.EISDIR, errno.EACCES}
 def _raise_unless_absent(error: OSError) -> None:
     if error.errno not in _ABSENCE_ERRORS:
         raise error
+
+
+def _claim_target(used_entries: set[Hashable], identify: Callable[[str], Hashable], source: str, target: str) -> None:
+    entry = identify(target)
+    if entry in used_entries and entry != identify(source):
+        raise ValueError(f"the target {target} of {source} is also another source or target")
+    used_entries.add(entry)
 
 
 def _check_not_empty(paths: list[str]) -> None:
@@ -373,16 +380,24 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         return str(self._strip_protocol(target))
 
     def _rename_all(self, target_by_source: dict[str, str]) -> None:
-        """Renames nothing if one source would replace another."""
+        """Renames nothing if one source would replace another.
+
+        If a target leads to a source only through an earlier rename, it stops before that target.
+        """
         identify_entry = make_entry_identifier(self)
-        used_entries = set(map(identify_entry, target_by_source))
+        used_paths: set[Hashable] = set(map(identify_entry, target_by_source))
         for source, target in target_by_source.items():
-            if identify_entry(target) != identify_entry(source) and identify_entry(target) in used_entries:
-                raise ValueError(f"the target {target} of {source} is also another source or target")
-            used_entries.add(identify_entry(target))
+            _claim_target(used_paths, identify_entry, source, target)
+        used_entries: set[Hashable] = set(map(self._identify_by_parent, target_by_source))
         for source, target in target_by_source.items():
             self.client.makedirs(posixpath.dirname(target), exist_ok=True)
+            _claim_target(used_entries, self._identify_by_parent, source, target)
             self.client.rename(source, target)
+
+    def _identify_by_parent(self, path: str) -> Hashable:
+        """Has one value for a directory entry, even after a rename of its parent."""
+        parent_status = self._find_status(posixpath.dirname(path))
+        return (parent_status.st_ino, posixpath.basename(path)) if parent_status else path
 
     def copy(
         self,

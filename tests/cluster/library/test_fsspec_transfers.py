@@ -220,6 +220,31 @@ def test_two_paths_of_one_target_are_refused(file_system, method_name):
     assert file_system.cat(["/a", "/b"]) == {"/a": b"a", "/b": b"b"}
 
 
+@pytest.mark.parametrize(
+    ("sources", "targets"),
+    [
+        (["/link", "/a", "/directory/c"], ["/moved", "/moved/c", "/z"]),
+        (["/a", "/link", "/b"], ["/directory/d", "/moved", "/moved/d"]),
+        (["/a", "/directory", "/b"], ["/directory/d", "/moved", "/moved/d"]),
+    ],
+)
+def test_mv_replaces_no_source_through_an_earlier_rename(file_system, sources, targets):
+    file_system.mkdir("/directory")
+    file_system.pipe({"/a": b"a", "/b": b"b", "/directory/c": b"c"})
+    file_system.client.symlink("directory", "/link")
+    with pytest.raises(ValueError, match="also another source or target"):
+        file_system.mv(sources, targets)
+    files = [path for path, details in file_system.find("/", detail=True).items() if not details["islink"]]
+    assert sorted(file_system.cat(files).values()) == [b"a", b"b", b"c"]
+
+
+def test_mv_puts_a_source_into_a_directory_that_it_has_renamed(file_system):
+    file_system.mkdir("/directory")
+    file_system.pipe({"/a": b"a", "/directory/c": b"c"})
+    file_system.mv(["/directory", "/a"], ["/moved", "/moved/a"])
+    assert file_system.cat(file_system.find("/")) == {"/moved/a": b"a", "/moved/c": b"c"}
+
+
 def test_mv_refuses_a_source_with_two_targets(file_system):
     file_system.pipe("/a", b"a")
     with pytest.raises(ValueError, match="twice"):
