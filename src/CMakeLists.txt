@@ -31,5 +31,12 @@ target_include_directories(libdcfs PUBLIC ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(libdcfs PRIVATE dcfs_client)
 # The library installs handlers for fork() and exit(), so it must never be unloaded.
 target_link_options(libdcfs PRIVATE LINKER:--version-script=${library_exports},--as-needed,-z,nodelete)
+# See library/protobuf_registration.cpp.
+target_link_options(
+  libdcfs
+  PRIVATE
+  LINKER:--wrap=_ZN6google8protobuf8internal20AddDescriptorsRunnerC1EPKNS1_15DescriptorTableE
+  LINKER:--wrap=_ZN6google8protobuf8internal12ExtensionSet17RegisterExtensionEPKNS0_11MessageLiteEihbbPFPKcS7_PNS1_12ParseContextEE
+  LINKER:--wrap=_ZNK6google8protobuf7Message11GetTypeNameB5cxx11Ev)
 set_target_properties(libdcfs PROPERTIES OUTPUT_NAME dcfs SOVERSION 1 LINK_DEPENDS ${library_exports}
                                          LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)

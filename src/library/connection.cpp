@@ -132,8 +132,7 @@ void reserve_memory(FileSystemOptions& options) {
 
 // An application that uses Protobuf too shares its state, and may free that with ShutdownProtobufLibrary().
 void install_protobuf_shutdown_handler() {
-  // The handlers run in reverse order, and this call registers those of the descriptors.
-  std::ignore = proto::Attributes::descriptor();
+  // The handlers run in reverse order, and Protobuf has registered its own when it was loaded.
   google::protobuf::internal::OnShutdownRun([](const void*) { Connection::disconnect_all(); }, nullptr);
 }
 

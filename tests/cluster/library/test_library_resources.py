@@ -4,14 +4,15 @@ import collections
 import ctypes
 import os
 import random
+import shutil
 import signal
 import threading
 from pathlib import Path
 
 import pytest
 from c_library import Completion, ReadRequest, connect_client, load_library, open_file
-from harness import KIB, MIB, import_package, make_data, run_command, wait_until
-from library_programs import compile_program, run_python, write_file
+from harness import KIB, LIBRARY, MIB, import_package, make_data, run_command, wait_until
+from library_programs import compile_program, read_file, run_python, write_file
 from system_calls import NOBODY, requires_root
 
 MAX_QUEUE_DEPTH = 65536
@@ -274,6 +275,26 @@ def test_an_application_can_have_its_own_schema_of_the_same_name(cluster, tmp_pa
 int main(int, char** arguments) { dcfs::Client(arguments[1]).stat("/"); }
 """
     run_command(compile_program(source, tmp_path, f"-I{tmp_path}", "-lprotobuf"), cluster.config)
+
+
+def test_a_process_can_load_two_copies_of_the_library(cluster, client, tmp_path):
+    source = """
+import ctypes, dcfs, fcntl, os, sys
+library, client, file = ctypes.CDLL(sys.argv[1]), ctypes.c_void_p(), ctypes.c_void_p()
+assert library.dcfs_connect(None, ctypes.byref(client)) == 0
+assert library.dcfs_open(client, b"/file", os.O_CREAT | os.O_WRONLY, 0o644, ctypes.byref(file)) == 0
+assert library.dcfs_flock(file, fcntl.LOCK_EX) == 0
+assert library.dcfs_write(file, b"first", ctypes.c_size_t(5)) == 5
+if os.fork() == 0:
+    dcfs.Client().mkdir("/child")
+    os._exit(0)
+with dcfs.Client() as other:
+    assert other.open("/file").read() == b"first"
+assert os.wait()[1] == 0
+assert library.dcfs_write(file, b" last", ctypes.c_size_t(5)) == 5
+"""
+    run_python(cluster, source, shutil.copy(LIBRARY, tmp_path))
+    assert read_file(client, "/file") == b"first last"
 
 
 def test_a_daemon_can_redirect_its_closed_standard_streams_after_connecting(cluster):
