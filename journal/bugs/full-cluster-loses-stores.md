@@ -9,7 +9,8 @@
   after which drives refuse the writes that other clients have had accepted. Stores to holes would have no bound at all. The patch was dropped.
 - **Fix.** The read of a page that can become dirty reserves its space, and fails without it (`StoreCredit`). A write-back that gets no new credit uses that reservation, and all writable pages are then dropped, so that
   further stores fault. They are also dropped when the manager reports almost no unreserved space: idle credit would make other writers wait for 26 s and get `EIO`.
-- **Cost.** A READ does not tell a load from a store, so on a full cluster loads raise `SIGBUS` too while the file is open with `O_RDWR`. The first fault asks the manager for credit. After an upgrade, the earlier program's credit lapses only after 25 s.
-- **Remains.** The reservation ends at 1 GiB for each mount, because the kernel reports no eviction, and the loads of a large data set would otherwise hold all free space. The kernel's default limit for the dirty pages of a FUSE mount
-  is about 0.2% of the memory, so only a host with over about 500 GiB can exceed it. Pages that are read while the manager does not answer have no reservation.
-- **Test.** `test_full_cluster_stores.py`.
+- **Cost.** A READ does not tell a load from a store, so on a full cluster loads raise `SIGBUS` too in a mapping of an `O_RDWR` descriptor. The first fault asks the manager for credit. After an upgrade, the earlier program's credit lapses only after 25 s.
+- **Second fix.** The reservation ends at 1 GiB for each mount, because the kernel reports no eviction, and pages that are read while the manager does not answer for 0.5 s have none. Their write-backs still failed, or waited
+  for credit until the shard fenced the mount. Now no write-back fails or waits for over 1.5 s: it is stored without credit. Unlike in the dropped patch, that is bounded, because the mount then drops its writable pages, and after 16 MiB reads none without credit.
+  If the drives refuse those stripes, the stores stay buffered like other writes.
+- **Test.** `test_full_cluster_stores.py`, `StoreCreditTest.AStoreToAPageThatWasReadWithoutAManagerSurvivesInAFullCluster`.

@@ -344,7 +344,8 @@ client::MetadataClient& FileSystem::get_metadata_client() const { return compone
 void FileSystem::set_kernel_cache(KernelCache* kernel) { components_->files.set_kernel_cache(kernel); }
 
 Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t offset, uint64_t length,
-                                                 std::optional<Caller> caller, PageFilter* filter) {
+                                                 std::optional<Caller> caller, PageFilter* filter,
+                                                 LoadPredicate is_load) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
   const auto read_contents = [&](client::RangeLock* range_lock) {
@@ -352,8 +353,11 @@ Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t off
   };
   client::MutationGuard guard;
   if (caller) guard = components_->make_guard(*std::move(caller));
+  const auto only_loads = [&]() -> Task<bool> {
+    co_return !state->flags.may_dirty_pages || (is_load && co_await is_load());
+  };
   auto data = co_await client::read_leased_pages(*state->file, {offset, offset + length}, read_contents,
-                                                 std::move(guard), filter);
+                                                 std::move(guard), filter, only_loads);
   components_->statistics.record_read(*state->file, start_time, data);
   co_return data;
 }
@@ -382,6 +386,11 @@ Task<Status> FileSystem::write_back(FileHandle handle, uint64_t offset, Buffer d
   Status status = co_await client::write_back_pages(*state->file, offset, std::move(data));
   record_write(state->file->inode, start_time, length, status);
   co_return status;
+}
+
+void FileSystem::discard_stores(InodeId inode, uint64_t offset, uint64_t length, const Status& cause) {
+  if (const auto file = components_->files.find_file(inode))
+    client::discard_stores(*file, {offset, offset + length}, cause);
 }
 
 Task<> FileSystem::invalidate_pages(InodeId inode, uint64_t offset, uint64_t length) {

@@ -148,15 +148,19 @@ class FileSystem {
   // For a mount that lets its kernel cache metadata under the read leases.
   client::MetadataClient& get_metadata_client() const;
   // Reads whole pages into the kernel's cache, where they stay until KernelCache::invalidate_pages(). If they could
-  // become dirty, it fails like a change by `caller`.
+  // become dirty, it fails like a change by `caller`, and needs space. It needs none through a handle that
+  // dirties no page, or if the optional `is_load` returns true.
   Task<Result<BufferChain>> read_pages(FileHandle handle, uint64_t offset, uint64_t length,
-                                       std::optional<Caller> caller = std::nullopt, PageFilter* filter = nullptr);
+                                       std::optional<Caller> caller = std::nullopt, PageFilter* filter = nullptr,
+                                       LoadPredicate is_load = {});
   // It fetches no data.
   Task<Result<FileTail>> take_tail_snapshot(FileHandle handle);
   bool is_writable(FileHandle handle) const;
   // Buffers dirty pages, up to the end of the file, under the write lease that they were read under. If that lease was
   // lost, so are the stores, and the file's writable handles fail.
   Task<Status> write_back(FileHandle handle, uint64_t offset, Buffer data);
+  // Instead of write_back(). Records the loss of those stores.
+  void discard_stores(InodeId inode, uint64_t offset, uint64_t length, const Status& cause);
   // Drops the kernel's pages of a range, after their write-backs.
   Task<> invalidate_pages(InodeId inode, uint64_t offset, uint64_t length);
   // Calls invalidate_pages() for all pages of `inode` that may be dirty.

@@ -8,8 +8,8 @@ namespace dcfs::client {
 namespace {
 
 // The kernel does not report the first store to a page, so a page that it could dirty needs the write lease.
-Task<Result<LeaseKind>> lease_and_lock_pages(OpenFile& file, RangeLock& range_lock, Range range,
-                                             bool needs_write_lease) {
+Task<Result<LeaseKind>> lease_and_lock_pages(OpenFile& file, RangeLock& range_lock, Range range, bool needs_write_lease,
+                                             LeasePurpose mapping_purpose) {
   const Semaphore::Permit lock = co_await file.lock_shared();
   // A request for the read lease would wait behind the clients that wait for a LeasePin.
   needs_write_lease |= file.recall_mutex.get_used_units() > 0 && file.leases.covers(kWholeFile);
@@ -28,9 +28,8 @@ Task<Result<LeaseKind>> lease_and_lock_pages(OpenFile& file, RangeLock& range_lo
     }
   }
   const bool may_store = file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages);
-  DCFS_CO_ASSIGN_OR_RETURN(
-      const Range leased,
-      co_await lease_for_read(file, range, may_store ? LeasePurpose::kMapping : LeasePurpose::kReading));
+  DCFS_CO_ASSIGN_OR_RETURN(const Range leased,
+                           co_await lease_for_read(file, range, may_store ? mapping_purpose : LeasePurpose::kReading));
   file.range_locks.add(range_lock, {.range = leased});
   co_return LeaseKind::kWrite;
 }
@@ -63,17 +62,25 @@ Task<Result<bool>> adjust_kernel_size(OpenFile& file, const CachedPages::Read& r
 // The range lock only ensures progress. If it times out, a conflicting operation outdates the attempt.
 Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
                                             std::function<Task<Result<BufferChain>>(RangeLock*)> read_contents,
-                                            MutationGuard guard, PageFilter* filter) {
+                                            MutationGuard guard, PageFilter* filter, LoadPredicate is_load) {
   CachedPages::Read read(file.pages, file.inode, range);
   std::optional<StoreCredit::Increment> credit;
   const auto lacks_credit = [&] { return !credit && file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages); };
+  LeasePurpose mapping_purpose = LeasePurpose::kMapping;
   for (bool needs_write_lease = false;;) {
     if (lacks_credit()) {
-      DCFS_CO_ASSIGN_OR_RETURN(credit, co_await file.store_credit.reserve_for_read(range.get_length()));
+      DCFS_CO_ASSIGN_OR_RETURN(credit, co_await file.store_credit.reserve_for_read(range.get_length(), is_load));
     }
     RangeLock range_lock;
-    DCFS_CO_ASSIGN_OR_RETURN(const LeaseKind lease,
-                             co_await lease_and_lock_pages(file, range_lock, range, needs_write_lease));
+    const Result<LeaseKind> leased =
+        co_await lease_and_lock_pages(file, range_lock, range, needs_write_lease, mapping_purpose);
+    // The shard recalls such a lease once stores have filled a hole.
+    if (leased.get_code() == ErrorCode::kQuotaExceeded && mapping_purpose == LeasePurpose::kMapping &&
+        co_await is_load()) {
+      mapping_purpose = LeasePurpose::kReading;
+      continue;
+    }
+    DCFS_CO_ASSIGN_OR_RETURN(const LeaseKind lease, leased);
     if (lease == LeaseKind::kWrite && file.pages.is_blocked(file.inode)) {
       range_lock.release();
       co_await file.pages.wait_until_unblocked(file.inode);
@@ -120,7 +127,7 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
 // The commit fails if the lease was revoked.
 Task<Status> write_back_pages(OpenFile& file, uint64_t offset, Buffer data) {
   Result<WriteReservation> reservation = co_await file.store_credit.reserve_for_write_back(file.session, data.size());
-  if (reservation.is_ok() && file.leases.needs_execution_check()) {
+  if (file.leases.needs_execution_check()) {
     if (Status status = co_await file.leases.check_not_executed(timeouts::kSessionTerm); !status.is_ok())
       reservation = std::move(status);
   }
@@ -130,14 +137,17 @@ Task<Status> write_back_pages(OpenFile& file, uint64_t offset, Buffer data) {
                              data.size(), offset, to_inode_number(file.inode));
   }
   if (!reservation.is_ok()) {
-    file.record_loss(reservation.get_status());
-    // The kernel marks the pages clean, and would go on showing the lost stores.
-    file.pages.start_invalidation(file.inode, Range{offset, offset + data.size()}.expand_to_blocks(),
-                                  LeaseKind::kWrite);
+    discard_stores(file, {offset, offset + data.size()}, reservation.get_status());
     co_return reservation.get_status();
   }
   file.pipeline.insert(offset, data, *std::move(reservation));
   co_return Status();
+}
+
+void discard_stores(OpenFile& file, Range range, const Status& cause) {
+  file.record_loss(cause);
+  // The kernel marks the pages clean, and would go on showing the lost stores.
+  file.pages.start_invalidation(file.inode, range.expand_to_blocks(), LeaseKind::kWrite);
 }
 
 }  // namespace dcfs::client

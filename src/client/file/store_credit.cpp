@@ -8,6 +8,10 @@ namespace {
 constexpr uint64_t kMaxReservedLength = kGiB;
 // The limit while other writers lack space. It holds the reads for all pages that one instruction needs.
 constexpr uint64_t kMaxContendedLength = 4 * kMiB;
+// Limits both the pages that are loaded on a full cluster, and the write-backs without credit. It holds the read-ahead
+// of a sequential reader.
+constexpr uint64_t kMaxUnreservedLength = 16 * kMiB;
+constexpr Duration kUnreservedLoadLifetime = 1s;
 constexpr Duration kReleaseInterval = 250ms;
 // A page fault must not wait for the election of a manager.
 constexpr Duration kManagerTimeout = 500ms;
@@ -17,49 +21,77 @@ constexpr Duration kMaxWriteBackDelay = 1s;
 
 }  // namespace
 
-Task<Result<StoreCredit::Increment>> StoreCredit::reserve_for_read(uint64_t length) {
+Task<Result<StoreCredit::Increment>> StoreCredit::reserve_for_read(uint64_t length, LoadPredicate is_load) {
   // Otherwise a fast reader would reuse its credit before the timer could return any.
   if (reserved_length_ > kMaxContendedLength && scheduler_.is_space_exhausted()) co_await drain_pages();
-  if (reserved_length_ >= kMaxReservedLength) co_return Increment();
   Increment increment{.reservation = {}, .length = length};
-  std::optional<Status> status = co_await try_reserve(increment);
-  if (status && status->get_code() == ErrorCode::kNoSpace) {
-    // The space for the pages that have only been loaded may suffice.
-    co_await drain_pages();
-    status = co_await scheduler_.reserve_space(length, get_time() + kMaxReadDelay, increment.reservation);
-    DCFS_CO_RETURN_IF_ERROR(*status);
+  const auto may_load = [&]() -> Task<bool> {
+    co_return overdrawn_length_ < kMaxUnreservedLength&& co_await is_load();
+  };
+  bool is_unreserved_load = has_unreserved_loads_ && co_await may_load();
+  if (!is_unreserved_load) {
+    if (reserved_length_ >= kMaxReservedLength) co_return Increment();
+    const std::optional<Status> status = co_await try_reserve(increment);
+    if (status && status->is_ok()) co_return increment;
+    const bool is_full = status && status->get_code() == ErrorCode::kNoSpace;
+    if (!is_full && overdrawn_length_ < kMaxUnreservedLength) co_return Increment();
+    is_unreserved_load = is_full && co_await may_load();
   }
-  if (!status || !status->is_ok()) increment.length = 0;
+  if (is_unreserved_load) {
+    co_await admit_load(length);
+    co_return Increment();
+  }
+  // The space for the pages that have only been loaded may suffice.
+  co_await drain_pages();
+  DCFS_CO_RETURN_IF_ERROR(co_await scheduler_.reserve_space(length, get_time() + kMaxReadDelay, increment.reservation));
   co_return increment;
 }
 
+Task<> StoreCredit::admit_load(uint64_t length) {
+  const uint64_t max_length = reserved_length_ + kMaxUnreservedLength;
+  if (pages_.count_writable_bytes(max_length) + length > max_length) co_await drain_pages();
+  if (std::exchange(has_unreserved_loads_, true)) co_return;
+  tasks_.spawn([this]() -> Task<> {
+    co_await sleep_for(kUnreservedLoadLifetime);
+    has_unreserved_loads_ = false;
+    co_await drain_pages();
+  });
+}
+
 void StoreCredit::add_increment(Increment increment) {
+  is_draining_ = false;
   if (increment.length == 0) return;
   increment.reservation.transfer_space(reservation_, increment.length);
   reserved_length_ += increment.length;
-  is_draining_ = false;
+  overdrawn_length_ = 0;
   if (!std::exchange(is_timer_running_, true)) tasks_.spawn(release_excess_periodically());
 }
 
-// The kernel repeats no write-back, so an outage must not fail it. It then goes without new credit.
-Task<Result<WriteReservation>> StoreCredit::reserve_for_write_back(const ShardSession& session, uint64_t length) {
-  if (is_recovering_) co_return co_await scheduler_.reserve_memory(session, length);
-  while (session.is_valid() && (!is_draining_ || reserved_length_ == 0)) {
-    const bool has_credit = reserved_length_ > 0;
-    Result<WriteReservation> reservation =
-        co_await scheduler_.reserve(session, length, has_credit ? get_time() + kMaxWriteBackDelay : TimePoint::max());
-    const ErrorCode code = reservation.get_code();
-    if (code == ErrorCode::kIoError || code == ErrorCode::kWouldBlock)
-      co_return co_await scheduler_.reserve_memory(session, length);
-    if (code != ErrorCode::kNoSpace || !has_credit) co_return reservation;
-    start_draining();
-  }
-  WriteReservation space;
-  const uint64_t covered_length = is_draining_ ? std::min(length, reserved_length_) : 0;
-  reservation_.transfer_space(space, covered_length);
-  reserved_length_ -= covered_length;
+// The kernel repeats no write-back, so nothing may fail it. A recall or an exit can wait for it, so it hardly waits for
+// credit.
+Task<WriteReservation> StoreCredit::reserve_for_write_back(const ShardSession& session, uint64_t length) {
   WriteReservation reservation = co_await scheduler_.reserve_memory(session, length);
-  space.transfer_space(reservation, covered_length);
+  if (is_recovering_) co_return reservation;
+  if (session.is_valid() && !is_draining_ && get_time() >= write_back_retry_time_) {
+    const TimePoint deadline = get_time() + kMaxWriteBackDelay;
+    const std::optional<Status> status =
+        co_await run_with_deadline(scheduler_.reserve_space(length, deadline, reservation), deadline + kManagerTimeout);
+    if (status && status->is_ok()) {
+      overdrawn_length_ = 0;
+      co_return reservation;
+    }
+    if (status && status->get_code() == ErrorCode::kNoSpace) {
+      start_draining();
+    } else {
+      write_back_retry_time_ = get_time() + kMaxWriteBackDelay;
+    }
+  }
+  if (overdrawn_length_ >= kMaxUnreservedLength) start_draining();
+  // The pages of an expired session are being dropped too. Any others keep their reservation for further stores.
+  const uint64_t covered_length = is_draining_ || !session.is_valid() ? std::min(length, reserved_length_) : 0;
+  reservation_.transfer_space(reservation, covered_length);
+  reserved_length_ -= covered_length;
+  overdrawn_length_ += length - covered_length;
   co_return reservation;
 }
 

@@ -38,6 +38,9 @@ struct Caller {
   std::function<bool()> is_cancelled = {};  // Optional. Withdraws a change that its shard has not logged.
 };
 
+// For a read of pages. True if its thread only loads from them, although a mapping of another thread could store.
+using LoadPredicate = std::function<Task<bool>()>;
+
 struct NewInode {
   uint32_t mode = 0;  // With the file type.
   uint32_t user_id = 0;

@@ -99,7 +99,7 @@ void WriteReservation::record_uncommitted_store(uint64_t raw_bytes) {
 }
 
 void WriteReservation::transfer_space(WriteReservation& target, uint64_t bytes) {
-  bytes = std::min(bytes, space_bytes_);  // Data from reserve_memory() has none.
+  bytes = std::min(bytes, space_bytes_);  // A write-back can have none.
   if (bytes == 0) return;
   target.credit_ = credit_;
   target.resize_space(target.space_bytes_ + bytes);
@@ -122,15 +122,6 @@ WriteScheduler::WriteScheduler(StripeWriter& writer, SpaceCredit& credit, Stripe
       window_(kMinWindowBytes, memory_limit),
       small_stripe_window_(2 * kMinWindowBytes) {
   tasks_.spawn(seal_old_data());
-}
-
-Task<Result<WriteReservation>> WriteScheduler::reserve(const ShardSession& session, uint64_t bytes,
-                                                       TimePoint space_deadline) {
-  WriteReservation reservation;
-  consume_expected_writes(bytes);
-  DCFS_CO_RETURN_IF_ERROR(co_await try_admit(session, bytes, get_time(), reservation));
-  DCFS_CO_RETURN_IF_ERROR(co_await reserve_space(bytes, space_deadline, reservation));
-  co_return reservation;
 }
 
 // A writer whose shard does not answer waits outside the queue, which the writers of other shards need.
@@ -186,10 +177,12 @@ Task<Status> WriteScheduler::reserve_space(uint64_t bytes, TimePoint deadline, W
 }
 
 Task<WriteReservation> WriteScheduler::reserve_memory(const ShardSession& session, uint64_t bytes) {
+  WriteReservation reservation;
+  consume_expected_writes(bytes);
+  if ((co_await try_admit(session, bytes, get_time(), reservation)).is_ok()) co_return reservation;
   while (!(co_await wait_for_memory(session, bytes, get_time())).is_ok()) {
     co_await capacity_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
   }
-  WriteReservation reservation;
   reservation.memory_ = charge_memory(session, bytes);
   co_return reservation;
 }

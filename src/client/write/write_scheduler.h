@@ -88,21 +88,18 @@ class WriteScheduler {
   Task<Status> admit(ShardSession& session, uint64_t bytes, WriteReservation& reservation);
   Task<Status> reserve_space(uint64_t bytes, TimePoint deadline, WriteReservation& reservation);
   bool is_space_exhausted() const { return credit_.is_space_exhausted(); }
-  // Both steps, but returns kWouldBlock instead of waiting for `session`.
-  Task<Result<WriteReservation>> reserve(const ShardSession& session, uint64_t bytes,
-                                         TimePoint space_deadline = TimePoint::max());
   // Like admit(), beyond the limit.
   Status admit_at_once(const ShardSession& session, uint64_t bytes, WriteReservation& reservation);
   // Like admit(), for a writer whose range lock other writers may be waiting for. It waits only for sealed data.
   Task<Status> admit_lock_owner(const ShardSession& session, uint64_t bytes, WriteReservation& reservation);
-  // For data that cannot be refused: takes no space credit, and waits for memory without a timeout.
+  // Like admit(), for data that cannot be refused. It waits for memory without a timeout, but not for `session`.
   Task<WriteReservation> reserve_memory(const ShardSession& session, uint64_t bytes);
   // Call it after buffering `bytes`, and before acknowledging them. Waits, in arrival order, until there is space for
-  // as many again. If nothing progresses it returns too, and reserve() then fails until something does.
+  // as many again. If nothing progresses it returns too, and admit() then fails until something does.
   Task<> pace_writer(uint64_t bytes);
   // Like pace_writer(), for a writer that has reserved its memory already. Fails if nothing progresses.
   Task<Status> wait_for_backlog();
-  // Waits while too many bytes wait in reserve().
+  // Waits while too many bytes wait in admit().
   Task<> wait_for_admission();
   // Whether requests may be queued behind wait_for_admission(), and stripes in flight will let them advance.
   bool is_delaying_requests() const;

@@ -1,6 +1,7 @@
 #include "fuse/coherence/page_cache.h"
 
 #include "common/timeouts.h"
+#include "fuse/coherence/call_classifier.h"
 #include "fuse/transport/block_mount.h"
 #include "fuse/transport/notifications.h"
 
@@ -49,9 +50,13 @@ Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint
   PageDiscards& discards = sizes_.get_page_discards();
   const std::unique_ptr<PageFilter> filter =
       can_dirty_pages() ? nullptr : cached_reads_.create_filter(inode, handle, thread, {offset, offset + length});
+  const auto is_load = [this, thread]() -> Task<bool> {
+    const std::optional<SystemCall> call = co_await wait_for_system_call(thread, inspection_workers_);
+    co_return call && call->is_splice();
+  };
   while (true) {
     DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,
-                             co_await file_system_.read_pages(handle, offset, length, caller, filter.get()));
+                             co_await file_system_.read_pages(handle, offset, length, caller, filter.get(), is_load));
     if (is_shut_down_) co_return Status(ErrorCode::kShutDown, "the mount is stopping");
     if (!discards.may_erase_later_write(inode, offset, data, file_system_.may_get_stores(inode))) {
       sizes_.record_page_reply(inode, thread, {offset, offset + length}, offset + get_total_size(data));

@@ -96,6 +96,7 @@ class PageCache : public KernelCache {
   bool is_shut_down_ = false;
   Condition changed_;
   Semaphore closed_file_invalidations_{kMaxClosedFileInvalidationCount};
+  Semaphore inspection_workers_{1};
   PageRecords records_;
   TaskScope tasks_;
 };

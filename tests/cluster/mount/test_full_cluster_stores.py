@@ -4,10 +4,12 @@ import contextlib
 import errno
 import multiprocessing
 import os
+import shutil
 import time
 
 import pytest
-from harness import MIB
+from harness import KIB, MIB, make_data
+from system_calls import expect_errno
 from test_mappings import map_file
 from test_mount_upgrade import upgrade_mount
 from test_space import fill
@@ -46,6 +48,29 @@ def test_stores_to_written_pages_survive_on_a_full_cluster(small_cluster, has_ea
         stored_size = store_bytes(mapping)
         mapping.flush()
     assert (other / "file").read_bytes().count(b"s") == max(earlier_size, stored_size)
+
+
+def test_a_file_that_is_open_for_stores_can_be_copied_from_a_full_cluster(small_cluster, tmp_path):
+    mount, other, data = small_cluster.mount(), small_cluster.mount(), make_data(40 * MIB, seed=1)
+    (mount / "file").write_bytes(data)
+    fill([other], "large", 10 * MIB)
+    with open(other / "rest", "wb", buffering=0) as file:
+        for length in (64 * KIB, 1):
+            with expect_errno(errno.ENOSPC):
+                while True:
+                    file.write(bytes(length))
+                    os.fsync(file)
+    with map_file(mount / "file") as (descriptor, mapping), open(tmp_path / "sent", "wb") as target:
+        assert os.sendfile(target.fileno(), descriptor, 0, len(data)) == len(data)
+        shutil.copyfile(mount / "file", tmp_path / "copied")
+        assert [hash((tmp_path / name).read_bytes()) for name in ("sent", "copied")] == [hash(data)] * 2
+        # These pages have no credit.
+        with open(mount / "file", "rb") as file:
+            os.sendfile(target.fileno(), file.fileno(), 0, MIB)
+        stored_size = store_bytes(mapping)
+        mapping.flush()
+    assert stored_size < len(data)
+    assert hash((other / "file").read_bytes()) == hash(b"s" * stored_size + data[stored_size:])
 
 
 def test_stores_to_pages_from_before_an_upgrade_survive_on_a_full_cluster(small_cluster):

@@ -6,6 +6,8 @@ import mmap
 import multiprocessing
 import os
 import signal
+import subprocess
+import sys
 import time
 
 from harness import MIB, wait_until
@@ -111,6 +113,32 @@ def test_a_killed_process_keeps_its_stores_to_a_mapping(cluster, mounts):
 
     with kill_during_outage(cluster, store):
         assert (mounts[1] / "file").read_bytes().count(b"s") == MIB
+
+
+def test_a_killed_process_with_a_dirty_page_exits_in_an_outage(cluster):
+    cluster.mount_options = ["io_timeout=unlimited"]
+    path = cluster.mount() / "file"
+    path.write_bytes(bytes(4096))
+    script = (
+        "import mmap, os, sys; m = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0); m[0] = 1; print(flush=True); input()"
+    )
+    with subprocess.Popen(
+        [sys.executable, "-c", script, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as process:
+        process.stdout.readline()
+        time.sleep(4)  # The mount returns its unused space credit after 2 s.
+        server_ids = range(len(cluster.get_servers()))
+        for server_id in server_ids:
+            cluster.signal_server(server_id, signal.SIGSTOP)
+        time.sleep(0.5)
+        process.kill()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(8)
+        has_exited = process.poll() is not None
+        for server_id in server_ids:
+            cluster.signal_server(server_id, signal.SIGCONT)
+    assert has_exited
+    assert path.read_bytes()[0] == 1
 
 
 def test_a_killed_writer_releases_its_flock(cluster, mounts):

@@ -164,3 +164,19 @@ def test_refused_creations_do_not_fill_the_cluster(prepare_cluster):
             with expect_errno(errno.EDQUOT):
                 client.write_file("/team/new", data)
         client.write_file("/other", data)
+
+
+def test_sendfile_reads_a_hole_in_a_full_volume(cluster, tmp_path):
+    cluster.run_client_command("volume create", "team")
+    with import_package().Client(cluster.config) as client:
+        client.write_file("/team/file", bytes(2 * MIB))
+        client.truncate("/team/file", 4 * MIB)
+    cluster.run_client_command("volume set", "team", "--byte-limit", "1MiB")
+    path = cluster.mount() / "team/file"
+    assert os.statvfs(path).f_bavail == 0
+    with (
+        open_descriptor(path, os.O_RDWR),
+        open_descriptor(path, os.O_RDONLY) as source,
+        open(tmp_path / "copy", "wb") as target,
+    ):
+        assert os.sendfile(target.fileno(), source, 3 * MIB, MIB) == MIB

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "simulation/system/support/test_client.h"
+#include "simulation/system/support/space_budget_fixture.h"
 
 namespace dcfs {
 namespace {
@@ -153,6 +153,31 @@ TEST_F(KernelCacheTest, AWriteBackThatQueuesBehindTheWritesOfOtherFilesKeepsItsL
   const TimePoint start_time = simulator_.get_time();
   EXPECT_EQ(writer_.read(file_.handle, 0, 1), "s");
   EXPECT_GT(simulator_.get_time() - start_time, 25s);
+}
+
+TEST(StoreCreditTest, AStoreToAPageThatWasReadWithoutAManagerSurvivesInAFullCluster) {
+  SpaceBudgetFixture fixture({.server_count = 6, .drive_size = 32 * kMiB, .settings = {{"metadata.shards", "3"}}});
+  TestClient& client = fixture.client;
+  const ServerId manager = fixture.cluster.find_leader(kManagerRaftGroup);
+  InodeId directory = kRootInode;
+  for (int index = 0; fixture.cluster.find_leader(get_raft_group_of_shard(get_owner_shard(directory))) == manager;)
+    directory = client.make_directory(fmt::format("directory-{}", ++index));
+  const CreatedFile file = client.create("file", kWritable, directory);
+  ASSERT_TRUE(client.write(file.handle, kBlockSize, "x").is_ok());
+  ASSERT_TRUE(client.sync(file.handle).is_ok());
+  SimulatedMount mount(fixture.cluster, file.attributes.inode_id(), kMappable);
+  fixture.cluster.get_server(manager).process->pause();
+  mount.run_access(0, 's');
+  fixture.cluster.get_server(manager).process->resume();
+
+  fixture.fill_until_refused();
+  const FileHandle handle = client.create("rest", kAppending).handle;
+  for (uint64_t length = kMiB; length >= kBlockSize; length /= 16) {
+    while (client.write(handle, 0, std::string(length, 'x')).is_ok()) ASSERT_TRUE(client.sync(handle).is_ok());
+  }
+  ASSERT_TRUE(mount.has_page(0));
+  EXPECT_EQ(client.read(file.handle, 0, 1), "s");
+  EXPECT_EQ(mount.sync(mount.handle).get_message(), "");
 }
 
 TEST_F(KernelCacheTest, ACutOffMountDropsItsPagesAndKeepsStoresThatNobodyNeeded) {

@@ -1,0 +1,10 @@
+# `sendfile` could not read a file in a full cluster or volume (E76)
+
+- **Found by** a tester (a model). The first [fix of L25](full-cluster-loses-stores.md) caused the case of the full cluster.
+- **Symptom.** While any process on the mount had the file open with `O_RDWR`, `shutil.copyfile` gave `ENOSPC`, or `EDQUOT` for a hole.
+- **Cause.** A mapping can store to any cached page without a request, so each read of pages needed credit, and a lease that the quota permits.
+- **Fix.** If those are refused, a read still succeeds if it comes through a descriptor without `O_RDWR`, or from a thread in `sendfile`, `splice` or `copy_file_range`.
+  A store to such a page is kept. The pages without credit are limited to 16 MiB and 1 s, and the shard recalls the leases of a file that grows beyond its quota.
+- **Cost.** A mapping beside such a reader can exceed the space budget by about 32 MiB.
+- **Remains.** A load through a mapping of an `O_RDWR` descriptor sends the same READ as a store. Serving those without credit would let every mount exceed the budget.
+- **Tests.** `test_a_file_that_is_open_for_stores_can_be_copied_from_a_full_cluster`, `test_sendfile_reads_a_hole_in_a_full_volume`.
