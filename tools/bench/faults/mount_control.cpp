@@ -45,14 +45,18 @@ Status MountControl::kill_client(size_t index) {
   DCFS_RETURN_IF_ERROR(check_running(index));
   fault_log_.begin_outage({.client = index, .may_fail_operations = true});
   stop_processes({processes_[index]}, SIGKILL);
+  killed_clients_.insert(index);
   if (!restarts_mounts_) dead_mount_points_.push_back(fs::read_symlink(mounts_[index]));
   return {};
 }
 
 Status MountControl::restore_client(size_t index) {
-  const bool is_paused = is_process_running(processes_[index]);
-  send_signal(processes_[index], SIGCONT);
-  if (!is_paused) DCFS_RETURN_IF_ERROR(restarts_mounts_ ? wait_for_successor(index) : start_daemon(index));
+  if (killed_clients_.erase(index) > 0) {
+    DCFS_RETURN_IF_ERROR(restarts_mounts_ ? wait_for_successor(index) : start_daemon(index));
+  } else {
+    DCFS_RETURN_IF_ERROR(check_running(index));
+    send_signal(processes_[index], SIGCONT);
+  }
   fault_log_.end_outage(index);
   return {};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "admin/background_process.h"
 #include "bench/faults/fault_log.h"
 #include "bench/file_set.h"
@@ -34,6 +36,8 @@ class MountControl {
   const bool restarts_mounts_;
   MountList mounts_;
   std::vector<ProcessIdentity> processes_;
+  // A killed daemon can outlive its kill: a thread that waits for its own mount ends when the successor answers.
+  std::set<size_t> killed_clients_;
   std::vector<std::filesystem::path> dead_mount_points_;
   size_t start_count_ = 0;
 };

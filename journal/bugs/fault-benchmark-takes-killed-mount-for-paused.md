@@ -1,0 +1,8 @@
+# The fault benchmark took a killed mount for a paused one
+
+- **Found by** a developer (a model), in an hour of faults with `--restart-mounts`.
+- **Symptom.** After 261 s, the run failed with "the mount daemon of client 1 ended by itself". That mount was working.
+- **Cause.** All servers and mounts had been killed. One mount's process still existed 20 s later, probably because a thread waited for its own mount, whose successor could not start without a server.
+  The benchmark inferred the kind of its own fault from whether the process existed, so it kept the old process id.
+- **Fix.** It records which mounts it has killed. That is also stricter: a mount that ends during a pause had been replaced silently.
+- **Test.** No quick one. The [hour of faults](../fault-hours.md) with the same seed passes that point.
