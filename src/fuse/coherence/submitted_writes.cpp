@@ -25,9 +25,15 @@ std::vector<T> read_array(uint64_t thread_id, uint64_t address, uint64_t count) 
   return values;
 }
 
+std::vector<uint64_t> list_control_block_addresses(uint64_t thread_id, const SystemCall& submit) {
+  if (!submit.has_32_bit_pointers) return read_array<uint64_t>(thread_id, submit.arguments[2], submit.arguments[1]);
+  const std::vector<uint32_t> addresses = read_array<uint32_t>(thread_id, submit.arguments[2], submit.arguments[1]);
+  return {addresses.begin(), addresses.end()};
+}
+
 std::vector<TransferCall> list_aio_writes(uint64_t thread_id, const SystemCall& submit) {
   std::vector<TransferCall> writes;
-  for (const uint64_t address : read_array<uint64_t>(thread_id, submit.arguments[2], submit.arguments[1])) {
+  for (const uint64_t address : list_control_block_addresses(thread_id, submit)) {
     for (const iocb& block : read_array<iocb>(thread_id, address, 1)) {
       if (block.aio_lio_opcode != IOCB_CMD_PWRITE && block.aio_lio_opcode != IOCB_CMD_PWRITEV) continue;
       writes.push_back({.is_write = true,
@@ -73,8 +79,14 @@ std::vector<TransferCall> list_io_uring_writes(uint64_t thread_id) {
 }
 
 std::vector<TransferCall> list_writes(uint64_t thread_id, const SystemCall& call) {
-  if (call.is_in_io_uring_worker || call.number == SYS_io_uring_enter) return list_io_uring_writes(thread_id);
-  return call.number == SYS_io_submit ? list_aio_writes(thread_id, call) : std::vector<TransferCall>();
+  std::vector<TransferCall> writes;
+  if (call.is_in_io_uring_worker || call.number == SYS_io_uring_enter) {
+    writes = list_io_uring_writes(thread_id);
+  } else if (call.number == SYS_io_submit) {
+    writes = list_aio_writes(thread_id, call);
+  }
+  for (TransferCall& write : writes) write.has_32_bit_vectors = call.has_32_bit_pointers;
+  return writes;
 }
 
 // sendfile(2), splice(2) and copy_file_range(2) never append.

@@ -18,6 +18,7 @@
 #include "common/files.h"
 #include "common/inode_number.h"
 #include "fuse/procfs/caller_inspector.h"
+#include "fuse/procfs/compat_calls.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -73,6 +74,15 @@ bool is_id_mapped(uint64_t thread_id, std::string_view name, uint64_t id) {
     if (id >= first_id && id - first_id < count) return true;
   }
   return false;
+}
+
+// Returns the address of the process's initial stack, or 0 on failure.
+uint64_t get_stack_address(uint64_t thread_id) {
+  const std::string text = read_thread_file(thread_id, "stat");
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  std::string field;
+  for (int number = 3; number <= 28; ++number) fields >> field;  // As in proc_pid_stat(5).
+  return fields ? parse_decimal(field.c_str()) : 0;
 }
 
 }  // namespace
@@ -253,7 +263,11 @@ Result<SystemCall> get_system_call(uint64_t thread_id) {
   call.is_32_bit = std::strtoull(position, &position, 16) <= UINT32_MAX;  // The stack pointer.
   // The workers of io_uring inherit the registers of their creator, but have no program counter.
   call.is_in_io_uring_worker = std::strtoull(position, &position, 16) == 0;
-  return call;
+  if (!call.is_32_bit || call.is_in_io_uring_worker) return call;
+  // The coroutines of a 64-bit program can have their stacks at low addresses too.
+  const uint64_t stack_address = get_stack_address(thread_id);
+  call.is_32_bit = stack_address <= UINT32_MAX;
+  return call.is_32_bit && stack_address != 0 ? convert_compat_call(call) : call;
 }
 
 std::optional<uint64_t> get_finished_read_count(uint64_t thread_id) {
@@ -295,7 +309,8 @@ Result<TransferCall> get_transfer_call(uint64_t thread_id) {
                       .count = signature->is_vectored ? static_cast<uint32_t>(registers[2]) : registers[2],
                       .offset = has_offset ? std::optional(registers[3]) : std::nullopt,
                       .has_append_flag = signature->has_flags && (registers[5] & RWF_APPEND) != 0,
-                      .has_no_append_flag = signature->has_flags && (registers[5] & kNoAppendFlag) != 0};
+                      .has_no_append_flag = signature->has_flags && (registers[5] & kNoAppendFlag) != 0,
+                      .has_32_bit_vectors = call.has_32_bit_pointers};
 }
 
 bool is_in_description_lock_call(uint64_t thread_id) {
@@ -344,6 +359,15 @@ std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const Tr
   if (!call.is_vectored) return std::vector{iovec{address, call.count}};
   if (call.count > IOV_MAX) return std::nullopt;
   std::vector<iovec> segments(call.count);
+  if (call.has_32_bit_vectors) {
+    std::vector<std::array<uint32_t, 2>> vectors(call.count);
+    if (!read_thread_memory(thread_id, {{address, vectors.size() * sizeof(vectors[0])}}, vectors.data()))
+      return std::nullopt;
+    std::ranges::transform(vectors, segments.begin(), [](const std::array<uint32_t, 2>& vector) {
+      return iovec{std::bit_cast<void*>(uint64_t{vector[0]}), vector[1]};
+    });
+    return segments;
+  }
   if (!read_thread_memory(thread_id, {{address, segments.size() * sizeof(iovec)}}, segments.data()))
     return std::nullopt;
   return segments;

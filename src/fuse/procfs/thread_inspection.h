@@ -90,7 +90,8 @@ struct SystemCall {
   int64_t number = 0;
   std::array<uint64_t, 6> arguments{};
   bool is_in_io_uring_worker = false;  // The other fields are then meaningless.
-  bool is_32_bit = false;
+  bool is_32_bit = false;  // The other fields may be those of a 32-bit architecture. See convert_compat_call().
+  bool has_32_bit_pointers = false;  // In the structures that the arguments of a converted call point to.
 };
 
 // Where a thread sleeps.
@@ -115,6 +116,7 @@ struct TransferCall {
   std::optional<uint64_t> offset;   // Unset for the file position.
   bool has_append_flag = false;     // RWF_APPEND
   bool has_no_append_flag = false;  // RWF_NOAPPEND
+  bool has_32_bit_vectors = false;
 };
 
 uint64_t get_total_length(const std::vector<iovec>& segments);
