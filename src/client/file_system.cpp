@@ -168,6 +168,10 @@ Task<> FileSystem::set_pausing(bool is_pausing) {
   co_await run_with_deadline(components_->files.release_clean_leases(), get_time() + timeouts::kStallTimeout);
 }
 
+std::shared_ptr<void> FileSystem::begin_queued_call(TimePoint wait_time) {
+  return components_->sessions.begin_queued_call(wait_time);
+}
+
 Status FileSystem::check_quiescent() const { return client::check_client_quiescent(components_->get_tables()); }
 
 Task<> FileSystem::prepare_upgrade() {

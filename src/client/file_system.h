@@ -55,6 +55,9 @@ class FileSystem {
   // revoke nothing during such a pause, for a limited time. A shard that does not answer delays it only briefly.
   // Buffered writes are committed before the pause, and write() is synchronous until it ends.
   Task<> set_pausing(bool is_pausing);
+  // For a call that has waited since `wait_time` behind one that has timed out. If it needs a silent shard at once,
+  // that wait counts towards its timeout. Keep the result until the call ends.
+  std::shared_ptr<void> begin_queued_call(TimePoint wait_time);
 
   // For the upgrade of a mount, whose next program continues the sessions, handles, locks and cached pages.
   // Returns kBusy while a change is uncommitted or unanswered.

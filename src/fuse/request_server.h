@@ -33,7 +33,10 @@ class RequestServer {
  private:
   friend class StateSerializer;
 
-  explicit RequestServer(FileSystem& file_system) : file_system_(file_system), locks_(file_system) {}
+  explicit RequestServer(FileSystem& file_system)
+      : file_system_(file_system),
+        locks_(file_system),
+        operations_(std::bind_front(&FileSystem::begin_queued_call, &file_system)) {}
 
   static fuse_lowlevel_ops make_callbacks();
   // Starts `kOperation`, a function of the member `kGroup`, with copies of a callback's arguments.

@@ -108,13 +108,22 @@ bool ShardSession::follows_timeout(TimePoint start_time) const {
                  kOperationTimeout + context_.timeout_extension - timeouts::kSessionTerm);
 }
 
+ShardSession::Timeout ShardSession::make_following_timeout(TimePoint start_time, Duration max_duration) const {
+  const std::shared_ptr<QueuedCall> call = context_.queued_call.lock();
+  if (call && call->request_time <= start_time && start_time <= call->request_time + timeouts::kMinSilenceTimeout)
+    start_time = call->wait_time;
+  return {start_time, std::min(max_duration, timeouts::kFailoverTime), /*is_extensible=*/false};
+}
+
 Task<Status> ShardSession::wait_for_renewal(Timeout timeout, bool accepts_late_renewal) {
   // After a failed request the kernel at once repeats it, or sends one that has waited for the same lock. Its system
   // call has used up its timeout, so it waits only as long as a shard that has just returned needs to answer.
-  if (follows_timeout(timeout.start_time) && timeout.duration <= kOperationTimeout) {
-    timeout = {get_time(), std::min(timeout.duration, timeouts::kFailoverTime), /*is_extensible=*/false};
+  TimePoint start_time = timeout.start_time;
+  if (follows_timeout(start_time) && timeout.duration <= kOperationTimeout) {
+    start_time = get_time();
+    timeout = make_following_timeout(start_time, timeout.duration);
   }
-  while (!is_valid() && !(accepts_late_renewal && valid_until_ >= timeout.start_time + kClientLeaseDuration)) {
+  while (!is_valid() && !(accepts_late_renewal && valid_until_ >= start_time + kClientLeaseDuration)) {
     if (is_closed_) co_return make_error(ErrorCode::kIoError, "the client has disconnected from shard {}", shard_);
     DCFS_CO_RETURN_IF_ERROR(refusal_);
     const Duration remaining_time = get_remaining_time(timeout, last_answer_time_);
@@ -141,7 +150,7 @@ Status ShardSession::check_reachable(TimePoint start) const {
   // As in wait_for_renewal(), but a call that was waiting already when another timed out keeps its own timeout.
   const auto earlier = context_.recent_timeout_times.lower_bound(start - timeouts::kMinSilenceTimeout);
   const Timeout timeout = earlier != context_.recent_timeout_times.end() && *earlier <= start && follows_timeout(start)
-                              ? Timeout{start, timeouts::kFailoverTime, /*is_extensible=*/false}
+                              ? make_following_timeout(start, kOperationTimeout)
                               : Timeout{start, kOperationTimeout};
   if (get_remaining_time(timeout, last_answer_time_) > 0s) return {};
   return make_unreachable_error(last_error_);
@@ -514,6 +523,12 @@ Task<> SessionTable::set_pausing(bool is_pausing) {
   TaskScope calls;
   for (auto& [shard, session] : sessions_) calls.spawn(session.set_pausing(is_pausing));
   co_await calls.join();
+}
+
+std::shared_ptr<void> SessionTable::begin_queued_call(TimePoint wait_time) {
+  auto call = std::make_shared<QueuedCall>(wait_time, get_time());
+  context_.queued_call = call;
+  return call;
 }
 
 Status SessionTable::check_credential() const {

@@ -63,6 +63,12 @@ class SessionObserver {
 
 std::shared_ptr<RestartLog> create_restart_log();
 
+// See FileSystem::begin_queued_call().
+struct QueuedCall {
+  TimePoint wait_time;
+  TimePoint request_time;
+};
+
 // What the sessions of one client share.
 struct SessionContext {
   ClusterClient& cluster;
@@ -73,7 +79,8 @@ struct SessionContext {
   std::shared_ptr<RestartLog> restart_log = create_restart_log();
   mutable TimePoint last_timeout_time = TimePoint::min();  // Of a call to any shard.
   mutable std::set<TimePoint> recent_timeout_times = {};
-  bool is_pausing = false;  // See FileSystem::set_pausing().
+  std::weak_ptr<QueuedCall> queued_call = {};  // The latest.
+  bool is_pausing = false;                     // See FileSystem::set_pausing().
 };
 
 // Keeps a session with one shard: opens it on demand, renews it, receives its recalls, and closes it when it is idle.
@@ -325,6 +332,8 @@ class ShardSession {
   void extend_validity(TimePoint send_time);
   // True if a call that began at `start_time` may have waited behind one that has timed out in this shard's outage.
   bool follows_timeout(TimePoint start_time) const;
+  // Returns the shortened timeout of such a call.
+  Timeout make_following_timeout(TimePoint start_time, Duration max_duration) const;
   // A late renewal does not make the session valid, but shows that it was open after `timeout.start_time`.
   Task<Status> wait_for_renewal(Timeout timeout, bool accepts_late_renewal);
   Duration get_remaining_time(Timeout timeout, TimePoint last_progress_time) const;
@@ -401,6 +410,7 @@ class SessionTable {
   TimePoint get_next_expiry_time() const;
   Task<> set_pausing(bool is_pausing);
   bool is_pausing() const { return context_.is_pausing; }
+  std::shared_ptr<void> begin_queued_call(TimePoint wait_time);
   // Returns an error while any shard denies this client's credential.
   Status check_credential() const;
   Task<Status> close_all();

@@ -16,7 +16,7 @@ constexpr Duration kPollPeriod = 50us;
 
 }  // namespace
 
-RunningOperations::RunningOperations() {
+RunningOperations::RunningOperations(QueuedCallHandler on_queued_call) : on_queued_call_(std::move(on_queued_call)) {
   supervisor_.spawn(poll_after_replies());
   supervisor_.spawn(cancel_operations_of_killed_threads());
 }
@@ -27,7 +27,11 @@ Task<> RunningOperations::join() {
 
 Task<> RunningOperations::run_operation(std::list<Operation>::iterator operation, Task<Status> task) {
   started_.notify_all();
+  const pid_t thread_id = operation->request.has_reply() ? 0 : operation->request.get_caller().pid;
+  const std::optional<TimePoint> wait_time = queued_threads_.find_wait_time(thread_id);
+  const std::shared_ptr<void> queued_call = wait_time ? on_queued_call_(*wait_time) : nullptr;
   const Status status = co_await task;
+  if (status.to_errno() == EIO) queued_threads_.record_failure(thread_id, get_time() - operation->start_time);
   // The application sees only the errno, which says little for this one.
   if (status.to_errno() == EIO) DCFS_LOG_WARNING("a request failed: {}", status.to_string());
   if (!operation->request.has_reply()) operation->request.reply_errno(status.to_errno());

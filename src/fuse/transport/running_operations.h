@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 
+#include "fuse/transport/queued_threads.h"
 #include "fuse/transport/request.h"
 #include "runtime/async/task_scope.h"
 
@@ -14,7 +16,10 @@ namespace dcfs::fuse {
 // FLUSH for each of its descriptors. So a slow operation is cancelled if its thread has been killed.
 class RunningOperations {
  public:
-  RunningOperations();
+  // Gets the time since which a request's call has waited in the kernel. The request keeps the result.
+  using QueuedCallHandler = std::function<std::shared_ptr<void>(TimePoint wait_time)>;
+
+  explicit RunningOperations(QueuedCallHandler on_queued_call);
 
   // Runs the Task<Status> that `function(request)` returns. Its result is the reply unless it has replied.
   void start(fuse_req_t request, auto&& function) {
@@ -39,6 +44,8 @@ class RunningOperations {
   Task<> poll_after_replies();
   Task<> cancel_operations_of_killed_threads();
 
+  const QueuedCallHandler on_queued_call_;
+  QueuedThreads queued_threads_;
   std::list<Operation> operations_;
   std::list<Operation> finished_;                  // The latest, whose task cannot destroy its own scope.
   std::map<pid_t, TimePoint> cancellation_times_;  // By thread, if recent.

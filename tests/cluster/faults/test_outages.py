@@ -1,12 +1,16 @@
-"""Clients whose io_timeout outlasts a power cycle of the cluster."""
+"""Calls during an outage, and clients whose io_timeout outlasts a power cycle of the cluster."""
 
+import errno
+import os
+import signal
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from harness import import_package, make_data, run_dcfs
+from system_calls import open_descriptor
 
 OUTAGE_SECONDS = 35
 WAITING_PROGRAM = """
@@ -78,6 +82,29 @@ def test_calls_outlast_a_power_cycle_and_killed_processes_exit(cluster):
     other_mount = cluster.mount()
     assert (other_mount / "writer/file").read_bytes() == bytes(8192) + b"ab"
     assert (other_mount / "directory/new").read_bytes() == data
+
+
+def test_concurrent_calls_in_one_directory_fail_within_30_seconds(cluster):
+    """So do the overwrites of one file. The kernel runs the calls of each group in sequence."""
+    mount, writing_mount, server_ids = cluster.mount(), cluster.mount(), range(len(cluster.get_servers()))
+    (writing_mount / "file").write_bytes(bytes(8))
+
+    with (
+        ThreadPoolExecutor(16) as pool,
+        open_descriptor(mount, os.O_RDONLY) as directory,
+        open_descriptor(writing_mount / "file", os.O_WRONLY) as file,
+    ):
+        try:
+            for server_id in server_ids:
+                cluster.signal_server(server_id, signal.SIGSTOP)
+            calls = [pool.submit(lambda name: os.mkdir(name, dir_fd=directory), name) for name in "abcdefgh"]
+            calls += [pool.submit(os.pwrite, file, b"x", offset) for offset in range(8)]
+            pending_count = len(wait(calls, timeout=31).not_done)
+        finally:
+            for server_id in server_ids:
+                cluster.signal_server(server_id, signal.SIGCONT)
+        assert pending_count == 0
+        assert [call.exception().errno for call in calls] == [errno.EIO] * len(calls)
 
 
 def test_connecting_outlasts_a_restart_by_default(prepare_cluster):

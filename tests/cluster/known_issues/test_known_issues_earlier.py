@@ -73,22 +73,6 @@ def test_an_asynchronous_read_of_a_writable_file_on_a_paused_mount_sees_an_exten
             assert call_after_write_during_pause(cluster, second, first / "file", b"old new", read_extension) == 4
 
 
-@mark_known_issue("in an outage, calls in one directory fail one after another, the last of eight after over 30 s")
-def test_concurrent_calls_in_one_directory_fail_within_30_seconds(cluster):
-    mount, server_ids = cluster.mount(), range(len(cluster.get_servers()))
-    with ThreadPoolExecutor(8) as pool, open_descriptor(mount, os.O_RDONLY) as directory:
-        try:
-            for server_id in server_ids:
-                cluster.signal_server(server_id, signal.SIGSTOP)
-            calls = [pool.submit(lambda name: os.mkdir(name, dir_fd=directory), name) for name in "abcdefgh"]
-            pending_count = len(wait(calls, timeout=31).not_done)
-        finally:
-            for server_id in server_ids:
-                cluster.signal_server(server_id, signal.SIGCONT)
-    with expect_known_failure():
-        assert pending_count == 0
-
-
 @mark_known_issue("after a power cut, one paused server delays the first call by up to 20 s", is_race=True)
 def test_a_paused_server_delays_the_first_call_after_a_power_cut_by_at_most_5_seconds(prepare_cluster):
     cluster = prepare_cluster()
