@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/coherence/anonymous_lookups.h"
 #include "fuse/coherence/caller.h"
 #include "fuse/coherence/directory_timeouts.h"
 #include "fuse/coherence/kernel_ownerships.h"
@@ -51,7 +52,10 @@ struct MountState {
   bool remove_references(NodeId node, uint64_t count) {
     nodes.remove_references(node, count);
     ownerships.remove_references(node, count);
-    if (!ownerships.contains(node)) file_locations.erase_inode(node);
+    if (!ownerships.contains(node)) {
+      file_locations.erase_inode(node);
+      anonymous_lookups.erase_inode(node);
+    }
     return sizes.remove_references(node, count);
   }
 
@@ -61,6 +65,7 @@ struct MountState {
   DirectoryNodes nodes;
   FileLocations file_locations;
   RenameDetector renames;
+  AnonymousLookups anonymous_lookups;
   KernelNotifier notifier;
   CachedSizes sizes;
   KernelOwnerships ownerships;

@@ -128,6 +128,11 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
                  co_await find_possible_source(request.get_caller().pid, source, location, inode)) {
     co_return co_await reply_with_rename_target(request, *possible_source, location, *attributes, /*is_certain=*/false);
   }
+  if (request.get_caller().pid == 0) {
+    DCFS_CO_ASSIGN_OR_RETURN(const bool may_be_target, co_await may_complete_anonymous_rename(location, *attributes));
+    if (may_be_target) co_return co_await reply_to_anonymous_target(request, location, *attributes);
+    state_.anonymous_lookups.record_lookup(inode, location);
+  }
   DirectoryNodes::Lookup lookup{.thread = request.get_caller().pid};
   if (S_ISDIR(attributes->mode()) && nodes_.may_need_move(attributes->inode_id(), directory)) {
     lookup = co_await inspect_lookup(lookup.thread, location.name, inspection_workers_);
@@ -174,15 +179,58 @@ Task<Status> NamespaceOperations::reply_with_rename_target(Request& request, Dir
     check.mutable_preconditions()->set_source_inode_id(attributes.inode_id());
     check.mutable_preconditions()->set_target_inode_id(attributes.inode_id());
     if ((co_await file_system_.rename(std::move(check))).is_ok()) {
+      if (request.get_caller().pid == 0) state_.anonymous_lookups.record_lookup(attributes.inode_id(), target);
       co_await reply_with_entry(request, target, attributes, {request.get_caller().pid});
       co_return {};
     }
   }
   if (!is_certain) co_return co_await restart_path_walk(request, target);
-  nodes_.record_replacement(target);
+  reply_with_alias(request, target, std::move(attributes));
+  co_return {};
+}
+
+void NamespaceOperations::reply_with_alias(Request& request, const DirectoryNodes::Location& location,
+                                           proto::Attributes attributes) {
+  nodes_.record_replacement(location);
   const NodeId alias = nodes_.add_private_alias(attributes.inode_id());
   reply_with_node(request, alias, std::move(attributes));
-  co_return {};
+}
+
+InodeId NamespaceOperations::find_kernel_inode(const DirectoryNodes::Location& location) const {
+  const NodeId directory = nodes_.find_node(location);
+  return directory != 0 ? nodes_.get_inode(directory) : state_.file_locations.find_inode(location);
+}
+
+Task<Result<bool>> NamespaceOperations::may_complete_anonymous_rename(DirectoryNodes::Location target,
+                                                                      proto::Attributes attributes) {
+  const InodeId inode = attributes.inode_id();
+  // Any other reply would unmount a file system.
+  if (state_.nested_mounts.find_covered_file(target) != 0 || state_.nested_mounts.find_protected_node(inode) != 0)
+    co_return false;
+  for (const DirectoryNodes::Location& source : state_.anonymous_lookups.list_sources(inode, target)) {
+    // During a rename, the kernel itself refuses to move the entry of a directory to another parent.
+    if (S_ISDIR(attributes.mode()) && source.parent != target.parent) continue;
+    if (!nodes_.contains(source.parent)) continue;
+    const auto found =
+        co_await file_system_.lookup(nodes_.get_inode(source.parent), source.name, RemoteWrites::kIgnored);
+    if (found.get_status().to_errno() == EIO) co_return found.get_status();
+    if (!found.is_ok() || found->inode_id() != inode) co_return true;
+  }
+  co_return false;
+}
+
+Task<Status> NamespaceOperations::reply_to_anonymous_target(Request& request, DirectoryNodes::Location target,
+                                                            proto::Attributes attributes) {
+  if (S_ISREG(attributes.mode()) || S_ISLNK(attributes.mode())) {
+    reply_with_alias(request, target, std::move(attributes));
+    co_return {};
+  }
+  // An alias would be another directory or FIFO to its users. A LOOKUP of a name without an entry holds the lock of its
+  // directory, so it belongs to the rename, or that has ended.
+  if (find_kernel_inode(target) == 0) state_.anonymous_lookups.erase_inode(attributes.inode_id());
+  nodes_.record_replacement(target);
+  state_.file_locations.set_inode(target, 0);
+  co_return co_await restart_path_walk(request, target);
 }
 
 Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, fuse_file_info file) {
@@ -194,6 +242,13 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   if (nodes_.contains(node)) co_await state_.nested_mounts.prepare_walk(node, request.get_caller().pid);
   const InodeId inode = nodes_.get_inode(node);
   state_.renames.start_sequence(request.get_caller().pid, get_time());
+  if (node != inode && nodes_.find_location(node) == DirectoryNodes::Location()) {
+    // The kernel has created the entry of this alias under the lock of its directory.
+    state_.anonymous_lookups.erase_inode(inode);
+  } else if (request.get_caller().pid == 0 &&
+             state_.openers->lower_bound({inode, 0}) == state_.openers->lower_bound({inode + 1, 0})) {
+    state_.anonymous_lookups.record_attribute_read(inode);  // That of an open file needs no lookup.
+  }
   // KernelNotifier asks only for the known size or the ownership, and other clients wait for it.
   const bool is_notifier =
       (state_.sizes.get_size(inode) || state_.ownerships.is_updating(node)) && is_own_thread(request.get_caller().pid);
@@ -406,7 +461,10 @@ Task<Status> NamespaceOperations::remove_entry(Request& request, NodeId director
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_removal(directory, name));
     const Status status = co_await file_system_.remove(nodes_.get_inode(directory), name, is_directory,
                                                        authorizer.get_preconditions(), make_caller(request, state_));
-    if (status.is_ok()) state_.file_locations.set_inode({directory, name}, 0);
+    if (status.is_ok()) {
+      state_.anonymous_lookups.erase_inode(find_kernel_inode({directory, name}));
+      state_.file_locations.set_inode({directory, name}, 0);
+    }
     if (status.is_ok() && is_directory) {
       nodes_.record_replacement({directory, name});
       state_.directory_timeouts.record_removal({directory, name}, request.get_caller().pid);
@@ -449,6 +507,8 @@ Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directo
     *rename.mutable_preconditions() = authorizer.get_preconditions();
     const Status status = co_await file_system_.rename(rename, make_caller(request, state_));
     if (status.is_ok()) {
+      for (const DirectoryNodes::Location& location : {source, target})
+        state_.anonymous_lookups.erase_inode(find_kernel_inode(location));
       nodes_.record_rename(source, target, rename.exchange(), request.get_caller().pid);
       state_.file_locations.record_rename(source, target, rename.exchange());
       state_.directory_timeouts.record_rename(source, target, rename.exchange(), request.get_caller().pid);

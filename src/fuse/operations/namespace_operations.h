@@ -60,6 +60,15 @@ class NamespaceOperations {
   // For a rename whose target has been found to be the inode of its source.
   Task<Status> reply_with_rename_target(Request& request, DirectoryNodes::Location source,
                                         DirectoryNodes::Location target, proto::Attributes attributes, bool is_certain);
+  // For a LOOKUP by a thread outside the PID namespace. True if its own node could complete a rename in the kernel
+  // whose source is gone.
+  Task<Result<bool>> may_complete_anonymous_rename(DirectoryNodes::Location target, proto::Attributes attributes);
+  // Makes such a rename send its request, or repeat its lookups.
+  Task<Status> reply_to_anonymous_target(Request& request, DirectoryNodes::Location target,
+                                         proto::Attributes attributes);
+  void reply_with_alias(Request& request, const DirectoryNodes::Location& location, proto::Attributes attributes);
+  // Returns the inode of the last reply or rename for `location`, or 0.
+  InodeId find_kernel_inode(const DirectoryNodes::Location& location) const;
   proto::Rename::Request make_rename(const DirectoryNodes::Location& source,
                                      const DirectoryNodes::Location& target) const;
   Task<Status> create_inode(Request& request, NodeId directory, std::string name, NewInode inode);

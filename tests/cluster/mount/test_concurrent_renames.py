@@ -1,6 +1,8 @@
 """Renames of the same names by several clients, which must each take effect exactly once."""
 
+import contextlib
 import errno
+import itertools
 import os
 import random
 import threading
@@ -8,8 +10,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import import_package
-from system_calls import RENAME_EXCHANGE, RENAME_NOREPLACE, rename_with_flags
+from harness import DCFS, import_package
+from system_calls import RENAME_EXCHANGE, RENAME_NOREPLACE, open_descriptor, rename_with_flags, requires_root
+from test_mapping_races import repeat_in_child
+from test_mount_privileges import NEW_PID_NAMESPACE
 
 CLIENT_COUNT = 3
 ROUND_COUNT = 100
@@ -61,6 +65,28 @@ def test_exactly_one_client_moves_each_name(cluster, rename_functions):
         assert race_renames(rename_functions, f"new/{name}", f"claimed/{name}") == expected
     assert race_renames(rename_functions, "new/directory", "new/moved") == expected
     assert race_renames(rename_functions, "new/exclusive", "claimed/exclusive", RENAME_NOREPLACE) == expected
+
+
+@requires_root
+@pytest.mark.parametrize("create", [os.mknod, os.mkdir, os.mkfifo])
+def test_exactly_one_caller_outside_the_pid_namespace_moves_each_name(cluster, create):
+    root = cluster.mount()
+    cluster.client_command = [*NEW_PID_NAMESPACE, DCFS]
+    cluster.mount_options.append("unprivileged")
+    mounts = [cluster.mount() for _ in range(CLIENT_COUNT)]
+    for index in range(ROUND_COUNT):
+        create(root / f"new-{index}")
+    with contextlib.ExitStack() as stack:
+        for mount in mounts:
+            stack.enter_context(repeat_in_child(mount.stat))
+        functions = [
+            lambda source, target, flags, mount=mount: rename_with_flags(mount / source, mount / target, flags)
+            for mount in mounts
+        ]
+        assert race_renames(functions, "new", "claimed") == [[0, errno.ENOENT, errno.ENOENT]] * ROUND_COUNT
+    for mount, index in itertools.product(mounts, range(ROUND_COUNT)):
+        with open_descriptor(mount / f"claimed-{index}", os.O_RDONLY | os.O_NONBLOCK) as descriptor:
+            assert os.fstat(descriptor).st_ino == (root / f"claimed-{index}").stat().st_ino
 
 
 def test_every_exchange_takes_effect(cluster, rename_functions):
