@@ -9,9 +9,15 @@ namespace dcfs::fuse {
 
 // The bytes that a copy writes between the end of its request and the end of that block, unless a signal ends it first.
 struct SplicedBytes {
+  enum class CallState : uint8_t {
+    kUnknown,         // The thread is runnable, or in another call.
+    kWaitingForLock,  // The kernel checks for a signal before that wait, and not after it.
+    kWaitingForData,  // A signal or a truncation of the source can still end the call.
+    kSignalled,       // Like kWaitingForData, with a pending signal.
+  };
+
   Buffer bytes;
-  // True if the thread sleeps in the same call, and waits for a page only if it `may_wait_for_page`. It can block.
-  std::function<bool(bool may_wait_for_page)> is_call_blocked;
+  std::function<CallState()> inspect_call;  // It can block.
 };
 
 // Describes a request that may be one part of a larger system call.

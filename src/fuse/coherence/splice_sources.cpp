@@ -54,8 +54,6 @@ std::optional<SplicePosition> find_position(const Transfer& transfer, std::optio
   const auto file =
       CallerInspector::get_current().get_target_attributes(thread_id, fmt::format("fd/{}", descriptor.number));
   if (!file.is_ok() || !S_ISREG(file->stx_mode)) return std::nullopt;
-  // The rest of the block can be source bytes that the kernel has yet to read, also through another mount.
-  if (file->stx_ino == to_inode_number(transfer.inode)) return std::nullopt;
   const bool is_on_mount = makedev(file->stx_dev_major, file->stx_dev_minor) == device;
   const std::optional<InodeId> inode =
       is_on_mount ? get_inode_id({static_cast<uint32_t>(thread_id), descriptor.number}) : std::nullopt;
@@ -64,12 +62,20 @@ std::optional<SplicePosition> find_position(const Transfer& transfer, std::optio
   const auto target_start = read_start_offset(thread_id, static_cast<int>(target), target_address, transfer.inode);
   if (!source_start || !target_start || *target_start > transfer.offset) return std::nullopt;
   // A copy from another mount has sent no request.
-  if (!is_sendfile && !(is_on_mount && declined_copy && declined_copy->begin == target_start)) return std::nullopt;
-  const uint64_t max_length = is_sendfile || !declined_copy ? length : declined_copy->get_length();
+  if (is_sendfile || !is_on_mount) {
+    declined_copy = Range{*target_start, *target_start + std::min<uint64_t>(length, INT_MAX)};
+  }
+  if (!declined_copy || declined_copy->begin != target_start) return std::nullopt;
+  const uint64_t max_length = declined_copy->get_length();
   // The kernel shortens a call to MAX_RW_COUNT and to the file size limit.
   const uint64_t end = std::min(*target_start + std::min<uint64_t>(max_length, align_down(INT_MAX, getpagesize())),
                                 get_file_size_limit(thread_id).value_or(UINT64_MAX));
   if (end < transfer.get_end()) return std::nullopt;
+  // The rest of the block can be source bytes that the kernel has yet to read, also through another mount.
+  if (file->stx_ino == to_inode_number(transfer.inode) &&
+      Range{*target_start, end}.overlaps({*source_start, *source_start + (end - *target_start)})) {
+    return std::nullopt;
+  }
   return SplicePosition{.source = descriptor,
                         .source_inode = inode,
                         .source_offset = *source_start + (transfer.get_end() - *target_start),
@@ -126,11 +132,18 @@ Task<std::optional<SplicedBytes>> read_next_spliced_bytes(FileSystem& file_syste
   const bool fills_pipe = offset % getpagesize() == 0 || transfer.length % getpagesize() == 0;
   if (data.size() == index ? !position->ends_at_source_size : !fills_pipe) co_return std::nullopt;
   // A call that continues after a signal starts at the end of `transfer`, and so has no position.
-  const auto is_call_blocked = [=, device = state.device](bool may_wait_for_page) {
-    return (may_wait_for_page || !is_waiting_for_page(transfer.thread_id)) &&
-           find_position(transfer, declined_copy, device) == position;
+  const auto inspect_call = [=, device = state.device] {
+    using enum SplicedBytes::CallState;
+    const auto is_blocked = [&] {
+      return get_thread_status(transfer.thread_id).state == ThreadStatus::State::kUninterruptible;
+    };
+    const bool waits_for_lock = is_blocked() && !is_waiting_for_page(transfer.thread_id) && is_blocked();
+    const bool is_signalled = has_pending_signal(transfer.thread_id);
+    if (find_position(transfer, declined_copy, device) != position) return kUnknown;
+    if (waits_for_lock) return kWaitingForLock;
+    return is_signalled ? kSignalled : kWaitingForData;
   };
-  co_return SplicedBytes{Buffer::copy_from(data.get_string_view().substr(index, length)), is_call_blocked};
+  co_return SplicedBytes{Buffer::copy_from(data.get_string_view().substr(index, length)), inspect_call};
 }
 
 }  // namespace dcfs::fuse

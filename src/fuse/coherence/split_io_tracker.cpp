@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kAppendTimeSlice = 20ms;
 // How long they wait if the mount finds no end of a call, before the append fails.
 constexpr Duration kMaxAppendTimeSlice = 2s;
+// How long they wait for a copy that waits for its source, which in turn may wait for them.
+constexpr Duration kMaxSourceWait = 50ms;
 
 }  // namespace
 
@@ -33,6 +35,8 @@ struct SplitIoTracker::Split {
   // Adds `head`, of an asynchronous request that has failed, to the held block. It takes no space credit, because that
   // block has some. Returns whether it did.
   bool try_extend_locked_block(const Buffer& head);
+  // Buffers the locked block with `rest`, which the next request then skips, and releases the lock.
+  void write_ahead(const Buffer& rest);
 
   uint64_t offset = 0;      // Where the next request starts.
   Buffer data;              // Of a write: its unbuffered bytes before `offset`. Of a read: the bytes from `offset`.
@@ -118,6 +122,15 @@ bool SplitIoTracker::Split::try_extend_locked_block(const Buffer& head) {
   return true;
 }
 
+void SplitIoTracker::Split::write_ahead(const Buffer& rest) {
+  if (!write->admit_at_once(rest.size()).is_ok()) return;
+  const Buffer head = std::exchange(data, {});
+  write->insert(offset - head.size(), flatten_chain({head, rest}));
+  written_ahead = rest;
+  has_unannounced_size = true;
+  range_lock.release();
+}
+
 SplitIoTracker::InFlightRequest::InFlightRequest(SplitIoTracker& calls, InodeId inode, uint64_t thread_id, Range range,
                                                  bool is_write)
     : calls_(calls), caller_(inode, thread_id), id_(++calls.last_request_id_), range_(range), is_write_(is_write) {
@@ -159,6 +172,14 @@ void SplitIoTracker::InFlightRequest::offer_first_bytes(FileHandle handle, const
   offered_handle_ = handle;
   offered_bytes_ =
       Buffer::copy_from(payload.get_string_view().substr(0, align_up(range_.begin, kBlockSize) - range_.begin));
+}
+
+void SplitIoTracker::InFlightRequest::complete_copied_block(FileHandle handle, const Buffer& payload) {
+  const uint64_t length = align_up(range_.begin, kBlockSize) - range_.begin;
+  if (split_ && split_->handle == handle && split_->range_lock.is_active() && !split_->spliced_bytes.bytes.empty() &&
+      payload.size() > length) {
+    split_->write_ahead(Buffer::copy_from(payload.get_span().first(length)));
+  }
 }
 
 void SplitIoTracker::InFlightRequest::inherit_split(std::unique_ptr<Split> split) {
@@ -535,45 +556,49 @@ Task<bool> SplitIoTracker::is_blocked_outside_call(Key key, CallContinuation cal
       ((site == WaitSite::kSplice || site == WaitSite::kPageInvalidation) && blocks_own_page);
 }
 
-Task<> SplitIoTracker::complete_block_of_blocked_copy(Key key, uint64_t request_id, CallContinuation call,
-                                                      bool may_wait_for_page) {
-  const auto find_locked_split = [&]() -> Split* {
-    const auto entry = splits_.find(key);
-    return entry != splits_.end() && entry->second->request_id == request_id && entry->second->range_lock.is_active()
-               ? entry->second.get()
-               : nullptr;
-  };
-  const Split* waiting = find_locked_split();
-  if (waiting == nullptr || waiting->spliced_bytes.bytes.empty() ||
-      waiting->range_lock.get_contended_duration() <= Duration::zero() || inspection_workers_.get_used_units() > 0 ||
-      call.get_thread_status(call.thread_id).state != ThreadStatus::State::kUninterruptible) {
-    co_return;
-  }
+SplitIoTracker::Split* SplitIoTracker::find_split(const Key& key, uint64_t request_id) const {
+  const auto entry = splits_.find(key);
+  return entry != splits_.end() && entry->second->request_id == request_id ? entry->second.get() : nullptr;
+}
+
+Task<bool> SplitIoTracker::complete_block_of_blocked_copy(Key key, uint64_t request_id, bool blocks_own_page,
+                                                          bool must_unlock) {
+  using enum SplicedBytes::CallState;
+  const Split* waiting = find_split(key, request_id);
+  if (waiting == nullptr || waiting->spliced_bytes.bytes.empty()) co_return false;
+  if (inspection_workers_.get_used_units() > 0) co_return !must_unlock || !waiting->range_lock.is_active();
   const SplicedBytes next = waiting->spliced_bytes;
-  const bool is_blocked = co_await run_on_worker(
-      inspection_workers_, [next, may_wait_for_page] { return next.is_call_blocked(may_wait_for_page); });
-  Split* split = find_locked_split();
-  const Buffer& rest = next.bytes;
-  if (!is_blocked || split == nullptr || !split->write->admit_at_once(rest.size()).is_ok()) co_return;
-  const Buffer head = std::exchange(split->data, {});
-  split->write->insert(split->offset - head.size(), flatten_chain({head, rest}));
-  split->written_ahead = rest;
-  split->has_unannounced_size = true;
-  split->range_lock.release();
+  const SplicedBytes::CallState state = co_await run_on_worker(inspection_workers_, next.inspect_call);
+  Split* split = find_split(key, request_id);
+  if (split == nullptr || state == kUnknown) co_return false;
+  const Duration contended_duration = split->range_lock.get_contended_duration();
+  const bool is_next_part_certain = state == kWaitingForLock || blocks_own_page;
+  if (split->range_lock.is_active() && (is_next_part_certain || state == kWaitingForData) &&
+      (must_unlock || contended_duration > (is_next_part_certain ? Duration::zero() : kMaxSourceWait))) {
+    split->write_ahead(next.bytes);
+  }
+  co_return split->range_lock.is_active() ? !must_unlock && contended_duration <= kMaxSourceWait
+                                          : !split->written_ahead.empty();
 }
 
 Task<> SplitIoTracker::erase_split_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length) {
   CallEndDetector detector(call, length);
-  bool is_blocked = false;
-  do {
+  for (bool has_ended = false; !has_ended;) {
     co_await detector.wait_for_check();
-    is_blocked = co_await is_blocked_outside_call(key, call);
-    co_await complete_block_of_blocked_copy(key, request_id, call, /*may_wait_for_page=*/is_blocked);
-    if (const auto entry = splits_.find(key); entry == splits_.end() || entry->second->request_id != request_id)
-      co_return;
-  } while (!is_blocked_by_exclusive_request(key, call) &&
-           !detector.check_call_ended(is_delaying_requests() || pending_requests_.contains({key.inode, key.thread_id}),
-                                      is_blocked));
+    const bool is_blocked = co_await is_blocked_outside_call(key, call);
+    const bool is_copy_waiting =
+        co_await complete_block_of_blocked_copy(key, request_id, is_blocked, /*must_unlock=*/false);
+    const Split* split = find_split(key, request_id);
+    if (split == nullptr) co_return;
+    // A copy unlocks the inode between its parts.
+    has_ended = (split->spliced_bytes.bytes.empty() && is_blocked_by_exclusive_request(key, call)) ||
+                detector.check_call_ended(is_copy_waiting || is_delaying_requests() ||
+                                              pending_requests_.contains({key.inode, key.thread_id}),
+                                          is_blocked);
+    if (has_ended && co_await complete_block_of_blocked_copy(key, request_id, is_blocked, /*must_unlock=*/true))
+      has_ended = false;
+  }
+  if (find_split(key, request_id) == nullptr) co_return;
   std::unique_ptr<Split> split = std::move(splits_.extract(key).mapped());
   if (key.is_write && split->write->is_append() && detector.has_timed_out())
     stalled_appends_[key] = {split->request_range.end, split->offset, split->write_record};

@@ -39,6 +39,9 @@ class SplitIoTracker {
     // Required for a write whose call is known to continue.
     void set_next_bytes_reader(NextBytesReader reader) { read_next_bytes_ = std::move(reader); }
     void set_spliced_bytes(SplicedBytes bytes) { spliced_bytes_ = std::move(bytes); }
+    // If the request continues a copy, this writes the locked block with the start of `payload`, and unlocks it. The
+    // request may then wait for the source.
+    void complete_copied_block(FileHandle handle, const Buffer& payload);
     // For a write at its offset, on arrival. Lets the request that ends there complete its last block with `payload`.
     void offer_first_bytes(FileHandle handle, const Buffer& payload);
 
@@ -163,9 +166,12 @@ class SplitIoTracker {
   // True if requests wait for the range lock of `key`, and `call.thread_id` is blocked outside its system call or on
   // one of those requests.
   Task<bool> is_blocked_outside_call(Key key, CallContinuation call);
-  // If requests wait for the range lock of a copy whose thread is blocked before its next part, this writes the rest of
-  // that block and releases the lock. The kernel checks for a signal before that wait, and not after it.
-  Task<> complete_block_of_blocked_copy(Key key, uint64_t request_id, CallContinuation call, bool may_wait_for_page);
+  // Returns the split that this request has left, or null.
+  Split* find_split(const Key& key, uint64_t request_id) const;
+  // If the thread of a copy is blocked before its next part, and the range lock must end or others wait for it, this
+  // writes the rest of that block and releases the lock. Returns true if the split should stay, because the thread may
+  // wait in that call.
+  Task<bool> complete_block_of_blocked_copy(Key key, uint64_t request_id, bool blocks_own_page, bool must_unlock);
   Task<> erase_split_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length);
   Task<Result<uint64_t>> write_request(Key key, InFlightRequest& in_flight_request, Buffer data, CallContinuation call,
                                        FileWriteOptions options, Caller caller);

@@ -305,6 +305,7 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
   }
   const bool is_append = (transfer.flags & O_APPEND) != 0;
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle, co_await get_write_handle(transfer.inode, handle, is_append));
+  if (placement == WritePlacement::kAtOffset) in_flight_request.complete_copied_block(write_handle, payload.data);
   transfer.extends_watched_file =
       file_system_.is_size_watched(transfer.inode) && transfer.get_end() > file_system_.get_known_size(transfer.inode);
   CallContinuation call = co_await begin_transfer(transfer);

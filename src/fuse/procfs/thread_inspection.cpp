@@ -12,6 +12,7 @@
 #include <climits>
 #include <csignal>
 #include <cstdlib>
+#include <functional>
 #include <iterator>
 #include <sstream>
 
@@ -61,6 +62,11 @@ const char* find_field(const std::string& text, std::string_view label) {
 
 uint64_t parse_decimal(const char* text) { return std::strtoull(text, nullptr, 10); }
 
+uint64_t parse_mask(const std::string& text, std::string_view label) {
+  const char* field = find_field(text, label);
+  return field == nullptr ? 0 : std::strtoull(field, nullptr, 16);
+}
+
 bool is_page_wait_function(std::string_view name) {
   return name.find("folio") != std::string_view::npos || name.find("page") != std::string_view::npos;
 }
@@ -109,14 +115,16 @@ bool has_applied_reply(pid_t thread) {
 
 bool is_thread_killed(uint64_t thread_id) {
   const std::string status = read_thread_file(thread_id, "status");
-  const auto get_mask = [&](std::string_view label) {
-    const char* field = find_field(status, label);
-    return field == nullptr ? 0 : std::strtoull(field, nullptr, 16);
-  };
+  const auto get_mask = std::bind_front(parse_mask, std::cref(status));
   // The kernel turns a fatal signal into a SIGKILL for each thread. The signal itself stays pending during the exit.
   const uint64_t unhandled_signals = get_mask("\nShdPnd:") & ~(get_mask("\nSigBlk:") | get_mask("\nSigCgt:"));
   return (get_mask("\nSigPnd:") >> (SIGKILL - 1) & 1) != 0 ||
          (unhandled_signals != 0 && get_thread_status(thread_id).state == ThreadStatus::State::kExited);
+}
+
+bool has_pending_signal(uint64_t thread_id) {
+  const auto get_mask = std::bind_front(parse_mask, read_thread_file(thread_id, "status"));
+  return ((get_mask("\nSigPnd:") | get_mask("\nShdPnd:")) & ~get_mask("\nSigBlk:")) != 0;
 }
 
 bool is_waiting_for_page(uint64_t thread_id) {
@@ -138,8 +146,7 @@ bool is_own_thread(uint64_t thread_id) { return ::tgkill(::getpid(), static_cast
 
 uint64_t get_capabilities(uint64_t thread_id, uint32_t user_id, uint32_t group_id) {
   const std::string status = read_thread_file(thread_id, "status");
-  const char* field = find_field(status, "\nCapEff:");
-  const uint64_t capabilities = field == nullptr ? 0 : std::strtoull(field, nullptr, 16);
+  const uint64_t capabilities = parse_mask(status, "\nCapEff:");
   return capabilities != 0 && are_owners_mapped(thread_id, user_id, group_id) ? capabilities : 0;
 }
 

@@ -38,6 +38,7 @@ inline bool has_run_since_reply(const ThreadStatus& status, Duration reply_cpu_t
 
 // True if a fatal signal is pending, or has made the thread begin to exit.
 bool is_thread_killed(uint64_t thread_id);
+bool has_pending_signal(uint64_t thread_id);
 bool is_own_thread(uint64_t thread_id);
 // For a thread of this process. On a kernel without symbols, every uninterruptible sleep counts.
 bool is_waiting_for_page(uint64_t thread_id);

@@ -433,13 +433,13 @@ def test_a_stalled_asynchronous_read_of_small_vectors_returns_no_torn_block(clus
     assert call.result() == -errno.EIO or find_torn_block(b"o" * OFFSET + buffer.mapping[:]) is None
 
 
-def copy_with_sendfile(source, target, length):
+def copy_with_sendfile(source, target, length, source_offset=0):
     os.lseek(target, OFFSET, os.SEEK_SET)
-    return os.sendfile(target, source, 0, length)
+    return os.sendfile(target, source, source_offset, length)
 
 
-def copy_with_copy_file_range(source, target, length):
-    return os.copy_file_range(source, target, length, 0, OFFSET)
+def copy_with_copy_file_range(source, target, length, source_offset=0):
+    return os.copy_file_range(source, target, length, source_offset, OFFSET)
 
 
 @requires_root
@@ -497,9 +497,11 @@ def test_a_copy_that_a_signal_ends_writes_only_its_count(cluster, paths, tmp_pat
 
 
 @requires_root
-@pytest.mark.parametrize(("copy", "is_source_local"), [(copy_with_sendfile, True), (copy_with_copy_file_range, False)])
-def test_an_unaligned_copy_beside_another_writer_tears_no_block(paths, tmp_path, copy, is_source_local):
-    sources = [(tmp_path if is_source_local else paths[0].parent) / letter for letter in "ab"]
+@pytest.mark.parametrize(
+    ("copy", "source_index"), [(copy_with_sendfile, None), (copy_with_copy_file_range, 0), (copy_with_copy_file_range, 1)]
+)
+def test_an_unaligned_copy_beside_another_writer_tears_no_block(paths, tmp_path, copy, source_index):
+    sources = [(tmp_path if source_index is None else paths[source_index].parent) / letter for letter in "ab"]
     for source in sources:
         source.write_bytes(source.name.encode() * FILE_SIZE)
     os.truncate(paths[0], 12 * MIB)
@@ -527,6 +529,55 @@ def test_an_unaligned_copy_beside_another_writer_tears_no_block(paths, tmp_path,
                 assert find_torn_block(os.pread(descriptor, FILE_SIZE, 0)[BLOCK_SIZE:]) is None
 
     run_in_children(lambda function: function(), zip([copy_sources, write_other_block, load_other_pages, check_blocks]))
+
+
+@requires_root
+@pytest.mark.parametrize("copy", [copy_with_sendfile, copy_with_copy_file_range])
+def test_unaligned_copies_in_opposite_directions_tear_no_block(mounts, copy):
+    """Each waits for its source, of which the other has locked a block."""
+    length, source_offsets = MIB, (2 * MIB, 4 * MIB)
+    for name in "xy":
+        (mounts[0] / name).write_bytes(b"a" * source_offsets[1] + b"b" * length)
+
+    def copy_ranges(index):
+        with (
+            open_descriptor(mounts[index] / "xy"[index], os.O_RDONLY) as source,
+            open_descriptor(mounts[index] / "yx"[index], os.O_WRONLY) as target,
+        ):
+            for _, offset in zip(repeat_for(3), itertools.cycle(reversed(source_offsets))):
+                assert copy(source, target, length, offset) == length
+
+    def check_blocks(index):
+        with open_descriptor(mounts[index] / "yx"[index], os.O_RDONLY) as descriptor:
+            for _ in repeat_for(3):
+                assert find_torn_block(os.pread(descriptor, length, 0)[BLOCK_SIZE:]) is None
+                time.sleep(0.01)
+
+    run_in_children(lambda function, index: function(index), itertools.product([copy_ranges, check_blocks], range(2)))
+
+
+@requires_root
+@pytest.mark.parametrize("is_source_separate", [True, False])
+def test_an_fsync_beside_an_unaligned_copy_tears_no_block(paths, tmp_path, is_source_separate):
+    source_path = tmp_path / "source" if is_source_separate else paths[0]
+    source_path.write_bytes(b"o" * 2 * FILE_SIZE + b"a" * FILE_SIZE + b"b" * FILE_SIZE)
+
+    def copy_sources():
+        with open_descriptor(paths[0], os.O_WRONLY) as target, open_descriptor(source_path, os.O_RDONLY) as source:
+            for _, index in zip(repeat_for(3), itertools.cycle((2, 3))):
+                assert copy_with_sendfile(source, target, FILE_SIZE, index * FILE_SIZE) == FILE_SIZE
+
+    def sync_file():
+        with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+            for _ in repeat_for(3):
+                os.fsync(descriptor)
+
+    def check_blocks():
+        with open_descriptor(paths[0], os.O_RDONLY) as descriptor:
+            for _ in repeat_for(3):
+                assert find_torn_block(os.pread(descriptor, FILE_SIZE, 0)[BLOCK_SIZE:]) is None
+
+    run_in_children(lambda function: function(), zip([copy_sources, sync_file, check_blocks]))
 
 
 def test_a_mapping_by_another_thread_blocks_no_unaligned_write(paths):
