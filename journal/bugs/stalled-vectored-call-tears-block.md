@@ -10,5 +10,5 @@
 - **Rejected.** Reading the submission queue for each unaligned write, which a tester measured at 5,000 instead of 20,000 writes a second. Taking the next bytes from an entry of io_uring, which can be that of an earlier call.
 - **Cost.** A 1,000-byte write through io_uring took 84, 137 and 160 µs instead of 127, 138 and 96, which is within the noise at a load average of 97. By reading, a lone unaligned `O_DIRECT` write of a thread that never sleeps waits for 5 ms of that thread's processor time.
 - **Tests.** The three `small_vectors` tests in `test_split_calls.py`.
-- **Open.** `fuse_write_in` has no call length. If the thread cannot be traced, or waits for the reply before it sends the next part (a 32-bit `writev`, `splice`, and before the kernel sent them asynchronously, submissions without `O_DIRECT`), the first part must be acknowledged like a whole call.
+- **Open.** `fuse_write_in` has no call length. If the thread cannot be traced, or waits for the reply before it sends the next part (`splice`, a 32-bit `writev` [on ARM](32-bit-calls-are-misread.md), and before the kernel sent them asynchronously, submissions without `O_DIRECT`), the first part must be acknowledged like a whole call.
   Failing all such writes broke `cp`. An `O_SYNC` part must also be durable although the next one may be queued. `test_a_stalled_untraced_write_of_small_vectors_tears_no_block` is an expected failure.

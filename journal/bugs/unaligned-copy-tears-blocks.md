@@ -8,5 +8,5 @@
 - **Regressions**, found by the testers of the fixes (models). The first version always wrote the rest of the block. A call that a signal ended, or a `copy_file_range` whose source grew, then overwrote bytes after its count, and a later write of the same bytes was skipped. A move within one file overwrote its own source.
   A check for a pending signal left 7 of 20 calls wrong. The kernel checks for signals before it waits for the inode's lock, so the rest is now written only in that wait. A copy's length comes from the request that the mount has declined.
 - **Cost.** One more read of the source and about six of `/proc` for each 64 KiB of an unaligned copy.
-- **Limit.** `splice` from a pipe, a copy between two mounts or within one file, and a caller that the mount may not trace still unlock the block after 2 s. By reading, a thread that is blocked on its source without waiting for a page, and then gets a signal, can still have the rest written.
+- **Limit.** `splice` from a pipe, a copy between overlapping ranges, and a caller that the mount may not trace still unlock the block after 2 s. [L105 and L106](copy-publishes-half-block.md) were two more cases.
 - **Tests.** Those with `copy` in their names in `test_split_calls.py`.

@@ -592,9 +592,9 @@ Task<> SplitIoTracker::erase_split_after_call(Key key, uint64_t request_id, Call
     if (split == nullptr) co_return;
     // A copy unlocks the inode between its parts.
     has_ended = (split->spliced_bytes.bytes.empty() && is_blocked_by_exclusive_request(key, call)) ||
-                detector.check_call_ended(is_copy_waiting || is_delaying_requests() ||
-                                              pending_requests_.contains({key.inode, key.thread_id}),
-                                          is_blocked);
+                detector.check_call_ended(
+                    is_copy_waiting || is_delaying_requests() || pending_requests_.contains({key.inode, key.thread_id}),
+                    is_blocked);
     if (has_ended && co_await complete_block_of_blocked_copy(key, request_id, is_blocked, /*must_unlock=*/true))
       has_ended = false;
   }

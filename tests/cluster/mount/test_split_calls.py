@@ -498,7 +498,8 @@ def test_a_copy_that_a_signal_ends_writes_only_its_count(cluster, paths, tmp_pat
 
 @requires_root
 @pytest.mark.parametrize(
-    ("copy", "source_index"), [(copy_with_sendfile, None), (copy_with_copy_file_range, 0), (copy_with_copy_file_range, 1)]
+    ("copy", "source_index"),
+    [(copy_with_sendfile, None), (copy_with_copy_file_range, 0), (copy_with_copy_file_range, 1)],
 )
 def test_an_unaligned_copy_beside_another_writer_tears_no_block(paths, tmp_path, copy, source_index):
     sources = [(tmp_path if source_index is None else paths[source_index].parent) / letter for letter in "ab"]
