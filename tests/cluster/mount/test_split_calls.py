@@ -30,7 +30,7 @@ from system_calls import (
     transfer_asynchronously,
 )
 from test_asynchronous_appends import pause_mount
-from test_mapping_races import requires_x86_64
+from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import repeat_for
 
 MAP_FIXED = 0x10
@@ -476,7 +476,8 @@ def test_a_copy_of_a_growing_file_writes_only_its_count(cluster, paths):
 
 
 @requires_root
-def test_a_copy_that_a_signal_ends_writes_only_its_count(cluster, paths, tmp_path, request):
+@pytest.mark.parametrize("is_target_mapped", [False, True])
+def test_a_copy_that_a_signal_ends_writes_only_its_count(cluster, paths, tmp_path, request, is_target_mapped):
     (tmp_path / "source").write_bytes(b"n" * MIB)
     request.addfinalizer(
         functools.partial(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, lambda *_: None))
@@ -486,6 +487,9 @@ def test_a_copy_that_a_signal_ends_writes_only_its_count(cluster, paths, tmp_pat
         open_descriptor(paths[0], os.O_WRONLY) as target,
         open_descriptor(paths[1], os.O_WRONLY) as other,
         concurrent.futures.ThreadPoolExecutor(1) as pool,
+        open(paths[0], "rb") as file,
+        mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping,
+        repeat_in_child(lambda: mapping[16 * BLOCK_SIZE]) if is_target_mapped else contextlib.nullcontext(),
     ):
         thread_id = pool.submit(threading.get_ident).result()
         os.write(other, b"o" * FILE_SIZE)
