@@ -12,7 +12,7 @@ A recovery must know of backups, revocations and evictions that are later than i
 | Suspend `client.pem` in every restore | Not built. Each restore would stop all mounts, and evictions would still be lost. |
 | Commit marks with reserved ids | Not built. Active replicas displace them, and they hold only two numbers. |
 | A list of the revoked keys | Not built. 10,000 do not fit, and a truncated list revives keys. |
-| **622 bytes in each superblock** | Chosen. A Bloom filter never omits a key, and its errors only cost a new credential. Alone, it revoked 11 of 20 valid keys after 500 old revocations, so it is now asked only if a list of the last 7 does not reach back to the source. It needs no feature level, because no command changes. |
+| **622 bytes in each superblock** | Chosen. They list as many revoked keys as fit. A Bloom filter has all, but also valid ones, so it [only warns](bugs/filter-revokes-valid-keys.md). It needs no feature level, because no command changes. |
 
 The servers copy the credentials from the map, so new drives get them too. The commands also send them, because a revocation has to be durable when it returns.
 

@@ -5,6 +5,7 @@
 
 #include "cluster/lineage.h"
 #include "common/timeouts.h"
+#include "proto/rpc.pb.h"
 #include "runtime/rpc/peer_health.h"
 
 namespace dcfs {
@@ -134,6 +135,7 @@ void LeaderLocator::start_search(RaftGroupId raft_group, bool ask_leader_first) 
 Task<> LeaderLocator::run_search(RaftGroupId raft_group, bool ask_leader_first) {
   Group& group = groups_[raft_group];
   group.answering_replicas.clear();
+  group.refusing_server.clear();
   group.is_found = false;
   const Address previous_leader = group.leader.destination;
   const TimePoint search_time = get_time();
@@ -163,6 +165,8 @@ Task<> LeaderLocator::run_search(RaftGroupId raft_group, bool ask_leader_first) 
   if (group.is_found) group.indirect_round_count = 0;
   // The next search asks the seeds too.
   if (!group.is_found && !is_leader_reported) group.leader_term = 0;
+  // No server names the leader to a refused credential, so the calls fetch their error from one that has refused it.
+  if (group.answering_replicas.empty() && !group.refusing_server.empty()) group.leader = {group.refusing_server};
   group.is_searching = false;
   group.changed.notify_all();
 }
@@ -236,12 +240,22 @@ std::vector<Route> LeaderLocator::list_indirect_routes(RaftGroupId raft_group) {
   return routes;
 }
 
+// A server of another cluster refuses the connection with the same code, but then a ping fails too.
+Task<> LeaderLocator::record_refusal(RaftGroupId raft_group, Route route) {
+  if (!route.relay.empty()) {
+    start_query(raft_group, {route.relay});
+  } else if ((co_await call_on_route<proto::Ping>(endpoint_, route, {}, timeouts::kPeerCallTimeout)).is_ok()) {
+    groups_[raft_group].refusing_server = route.destination;
+  }
+}
+
 Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, Route route) {
   proto::GetRaftStatus::Request request;
   request.set_raft_group_id(raft_group);
   const TimePoint send_time = get_time();
   const auto status =
       co_await call_on_route<proto::GetRaftStatus>(endpoint_, route, request, timeouts::kNoProgressTimeout);
+  if (status.get_code() == ErrorCode::kPermissionDenied) co_await record_refusal(raft_group, route);
   if (status.is_ok() && is_other_rehearsal(status->rehearsal_lineage_id())) co_return std::nullopt;
   if (status.is_ok()) record_round_trip(send_time);
   Group& group = groups_[raft_group];

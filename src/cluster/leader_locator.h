@@ -63,6 +63,7 @@ class LeaderLocator {
     ElectionWait election_wait;
     uint32_t failed_search_count = 0;      // Consecutive.
     std::set<Address> answering_replicas;  // Since the last search began.
+    Address refusing_server;               // It has refused this process's credential since then.
     uint64_t indirect_round_count = 0;     // Since the leader was last found.
     std::set<Route> queried_routes;        // With a query in progress, which may be from an earlier search.
     TimePoint relay_time;                  // From then on, the search calls a leader through a replica that names it.
@@ -80,6 +81,7 @@ class LeaderLocator {
   Duration get_query_interval(const Group& group) const;
   std::vector<Route> list_indirect_routes(RaftGroupId raft_group);
   // Returns the route to the leader by the replica's account: `route` itself if it leads, or else one through it.
+  Task<> record_refusal(RaftGroupId raft_group, Route route);
   Task<std::optional<Route>> query_replica(RaftGroupId raft_group, Route route);
   void record_round_trip(TimePoint send_time);
 

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kFilterSize = 64;
 constexpr int kMaxListedRevocationCount = 7;
 constexpr size_t kFilterHashCount = 4;
+// More than any drive can store.
+constexpr size_t kMaxHistorySize = 1024;
 
 struct FilterBit {
   size_t byte_index = 0;
@@ -42,12 +44,16 @@ void add_revocation(uint32_t key_id, uint64_t epoch, proto::RestoreMarks& marks)
   epochs.erase(epochs.begin());
 }
 
+bool is_revoked_team(const proto::CredentialRecord& credential) {
+  return credential.id() != 0 && credential.state() == proto::CredentialRecord::REVOKED;
+}
+
 void add_credential(const proto::CredentialRecord& credential, proto::RestoreMarks& marks) {
   marks.set_credential_epoch(std::max(marks.credential_epoch(), credential.epoch()));
   if (credential.id() == 0) {
     marks.set_shared_client_epoch(credential.epoch());
     marks.set_is_shared_client_revoked(credential.state() != proto::CredentialRecord::ACTIVE);
-  } else if (credential.state() == proto::CredentialRecord::REVOKED) {
+  } else if (is_revoked_team(credential)) {
     add_revocation(static_cast<uint32_t>(credential.id()), credential.epoch(), marks);
     std::string& filter = *marks.mutable_revoked_key_filter();
     filter.resize(kFilterSize);
@@ -55,7 +61,25 @@ void add_credential(const proto::CredentialRecord& credential, proto::RestoreMar
   }
 }
 
+// The list of the marks with the later credentials goes last.
+void merge_histories(const proto::RestoreMarks& update, proto::RestoreMarks& marks) {
+  const bool is_update_later = update.credential_epoch() >= marks.credential_epoch();
+  auto history = (is_update_later ? marks : update).revoked_key_history();
+  const auto& later_ids = (is_update_later ? update : marks).revoked_key_history();
+  const auto is_repeated = [&](uint32_t id) { return std::ranges::count(later_ids, id) > 0; };
+  history.erase(std::remove_if(history.begin(), history.end(), is_repeated), history.end());
+  history.MergeFrom(later_ids);
+  *marks.mutable_revoked_key_history() = std::move(history);
+}
+
+bool is_named(const proto::RestoreMarks& marks, uint64_t credential_id) {
+  const auto key_id = static_cast<uint32_t>(credential_id);
+  return std::ranges::count(marks.revoked_key_ids(), key_id) > 0 ||
+         std::ranges::count(marks.revoked_key_history(), key_id) > 0;
+}
+
 void merge_credentials(const proto::RestoreMarks& update, proto::RestoreMarks& marks) {
+  merge_histories(update, marks);
   marks.set_credential_epoch(std::max(marks.credential_epoch(), update.credential_epoch()));
   for (int index = 0; index < std::min(update.revoked_key_ids_size(), update.revocation_epochs_size()); ++index)
     add_revocation(update.revoked_key_ids(index), update.revocation_epochs(index), marks);
@@ -81,8 +105,12 @@ proto::RestoreMarks make_credential_marks(const ClusterMap& map, uint64_t since_
   proto::RestoreMarks marks = make_restore_marks(map);
   map.get_credentials().visit_changes(since_epoch, [&](const proto::CredentialRecord& credential) {
     add_credential(credential, marks);
+    // A recovery gives every record its first epoch, so their order is unknown.
+    if (is_revoked_team(credential) && credential.epoch() > map.get_published_first_term(kManagerRaftGroup))
+      marks.add_revoked_key_history(static_cast<uint32_t>(credential.id()));
     return true;
   });
+  trim_revocation_history(marks, kMaxHistorySize);
   return marks;
 }
 
@@ -100,15 +128,34 @@ void merge_restore_marks(const proto::RestoreMarks& update, proto::RestoreMarks&
     *marks.mutable_backup() = update.backup();
 }
 
+void trim_revocation_history(proto::RestoreMarks& marks, size_t max_size) {
+  auto& history = *marks.mutable_revoked_key_history();
+  const size_t excess_bytes = std::max(marks.ByteSizeLong(), max_size) - max_size;
+  const size_t excess_count = (excess_bytes + sizeof(uint32_t) - 1) / sizeof(uint32_t);
+  history.erase(history.begin(), history.begin() + std::min<int>(static_cast<int>(excess_count), history.size()));
+}
+
 bool is_revoked_after(const proto::RestoreMarks& marks, uint64_t credential_id, uint64_t map_epoch) {
   if (credential_id == 0) return marks.is_shared_client_revoked() && marks.shared_client_epoch() > map_epoch;
-  if (std::ranges::count(marks.revoked_key_ids(), static_cast<uint32_t>(credential_id)) > 0) return true;
-  const bool may_be_unlisted =
-      marks.revocation_epochs_size() == kMaxListedRevocationCount && marks.revocation_epochs(0) > map_epoch;
+  return is_named(marks, credential_id);
+}
+
+bool names_all_revocations(const proto::RestoreMarks& marks, const ClusterMap& map) {
+  if (marks.revocation_epochs_size() < kMaxListedRevocationCount || marks.revocation_epochs(0) <= map.get_epoch())
+    return true;
+  // A server of release 0.5.1 adds nothing to the history.
+  const auto is_in_history = [&](uint32_t id) { return std::ranges::count(marks.revoked_key_history(), id) > 0; };
+  return std::ranges::all_of(marks.revoked_key_ids(), is_in_history) &&
+         std::ranges::any_of(map.get_credentials().get_records(), [&](const auto& entry) {
+           return is_revoked_team(entry.second) && is_in_history(static_cast<uint32_t>(entry.first));
+         });
+}
+
+bool is_in_revocation_filter(const proto::RestoreMarks& marks, uint64_t credential_id) {
   const std::string& filter = marks.revoked_key_filter();
-  return may_be_unlisted && filter.size() == kFilterSize &&
-         std::ranges::all_of(list_filter_bits(credential_id),
-                             [&](FilterBit bit) { return (filter[bit.byte_index] & bit.mask) != 0; });
+  return filter.size() == kFilterSize && std::ranges::all_of(list_filter_bits(credential_id), [&](FilterBit bit) {
+           return (filter[bit.byte_index] & bit.mask) != 0;
+         });
 }
 
 std::optional<proto::LogPosition> find_backup_position(const proto::RestoreMarks& marks, ShardId shard) {

@@ -117,6 +117,12 @@ bool is_deletion_quorum(const ClusterMap& map, const proto::WitnessSet& set, con
   return is_quorum(set, servers) && is_tolerated_loss(map, get_latest_list(set), servers);
 }
 
+bool may_shrink_deletion_quorum(const ClusterSettings& current, const ClusterSettings& next) {
+  return next.parity_piece_count > current.parity_piece_count ||
+         (next.max_pieces_per_rack != 0 &&
+          (current.max_pieces_per_rack == 0 || next.max_pieces_per_rack < current.max_pieces_per_rack));
+}
+
 bool has_deletion_quorum_up(const ClusterMap& map) {
   const proto::WitnessSet& set = get_witness_set(map);
   return set.witnesses().empty() || is_deletion_quorum(map, set, list_up_server_ids(map));

@@ -21,6 +21,8 @@ bool is_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers);
 // True if `servers` is a quorum, and the data would survive the loss of the other witnesses of the latest list. So a
 // recovery that has fenced more than that stops its predecessor, whether or not it has met every quorum.
 bool is_deletion_quorum(const ClusterMap& map, const proto::WitnessSet& set, const std::set<ServerId>& servers);
+// True if is_deletion_quorum() may accept servers under `next` that it refuses under `current`.
+bool may_shrink_deletion_quorum(const ClusterSettings& current, const ClusterSettings& next);
 // True if `map` has no witnesses, or if those that it shows as up are such a quorum.
 bool has_deletion_quorum_up(const ClusterMap& map);
 // For a recovery that has reached only `servers`: starts a change to a list without the others, if they would suspend

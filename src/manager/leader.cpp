@@ -376,6 +376,13 @@ Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request requ
   if (get_rack_settings(settings) != get_rack_settings(state_.get_settings()))
     DCFS_CO_RETURN_IF_ERROR(check_rack_settings(settings, state_.get_map().get_servers().get_records()));
   DCFS_CO_RETURN_IF_ERROR(controller_.check_code(settings));
+  // Otherwise a superseded manager could take the servers that a recovery has fenced for a tolerated loss.
+  if (get_witness_set(state_.get_map()).version() != 0 && may_shrink_deletion_quorum(state_.get_settings(), settings) &&
+      !(co_await witness_poller_.confirm_deletions(get_time() + 2 * timeouts::kPeerCallTimeout)).is_ok()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "{} cannot tolerate more losses while deletions are suspended: see `dcfs status`",
+                         request.key());
+  }
   queue_edit([key = normalize_setting_key(request.key()), value = request.value()](StateUpdate& update) {
     update.put_setting(key, value);
     update.add_event(fmt::format("{} was set to {}", key, value));

@@ -42,7 +42,8 @@ Status check_fence_coverage(const proto::WitnessSet& set, const std::set<ServerI
   if (intersects_every_quorum(set, fenced_servers)) return {};
   return make_error(ErrorCode::kUnavailable,
                     "servers {} cannot be fenced, and have most failure domains. If they run behind a partition, they "
-                    "can delete pieces of the recovered files. Start more of them, or pass --force to state that they "
+                    "can delete pieces of the recovered files. Start more of them with a working drive, or pass "
+                    "--force to state that they "
                     "are destroyed, or start again only where they reach the other servers",
                     fmt::join(list_other_witness_ids(set, fenced_servers), ", "));
 }

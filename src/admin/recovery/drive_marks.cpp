@@ -61,6 +61,7 @@ SurveyedMarks collect_marks(const DriveSurveys& drives, const ClusterMap& map) {
     for (const proto::SurveyDrives::Drive& drive : survey.drives()) {
       const proto::RestoreMarks& marks = drive.restore_marks();
       if (!drive.has_restore_marks() || marks.init_id() != surveyed.credentials.init_id()) continue;
+      surveyed.has_marks = true;
       merge_restore_marks(marks, surveyed.credentials);
       surveyed.evicted_client_ids.insert(marks.evicted_client_ids().begin(), marks.evicted_client_ids().end());
       surveyed.may_omit_evictions |= marks.evicted_client_ids_size() >= kMaxMarkedEvictionCount;

@@ -16,6 +16,7 @@ Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> e
 
 // What all surveyed drives of one `dcfs init` show together.
 struct SurveyedMarks {
+  bool has_marks = false;
   proto::RestoreMarks credentials;
   std::set<uint64_t> evicted_client_ids;
   bool may_omit_evictions = false;

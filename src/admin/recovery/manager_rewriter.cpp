@@ -82,10 +82,15 @@ class ManagerRewriter {
     const proto::RestoreMarks marks = collect_marks(sources_.drives, sources_.map).credentials;
     auto records = sources_.map.get_credentials().get_records();
     if (marks.is_shared_client_revoked()) records[0].set_name(std::string(kSharedClientName));
+    const bool is_exact = names_all_revocations(marks, sources_.map);
     for (auto& [id, record] : records) {
-      if (record.state() != proto::CredentialRecord::REVOKED && is_revoked_after(marks, id, sources_.map.get_epoch())) {
+      const bool is_valid = record.state() != proto::CredentialRecord::REVOKED;
+      if (is_valid && is_revoked_after(marks, id, sources_.map.get_epoch())) {
         record.set_state(proto::CredentialRecord::REVOKED);
         result_.revoked_names.push_back(record.name());
+      } else if (is_valid && id != 0 && !is_exact && is_in_revocation_filter(marks, id)) {
+        record.set_state(proto::CredentialRecord::SUSPENDED);
+        result_.suspect_names.insert(record.name());
       } else if (id != 0 && record.state() == proto::CredentialRecord::ACTIVE) {
         record.set_state(proto::CredentialRecord::SUSPENDED);
       }

@@ -20,6 +20,7 @@ struct RewrittenManager {
   uint64_t moved_slot_count = 0;           // Found on another drive than `map` lists.
   uint64_t found_group_count = 0;          // Unknown to `map`.
   std::vector<std::string> revoked_names;  // The credentials whose revocation only the drives show.
+  std::set<std::string> suspect_names;     // The drives show that these may have been revoked.
 };
 
 // Returns the first state of a new generation of the manager, without the records of Raft groups. Its epochs and group

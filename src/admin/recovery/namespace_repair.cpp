@@ -23,6 +23,13 @@ struct Findings {
   std::set<ShardId> unrepaired_shards;
   std::vector<Repair> repairs;
   bool has_trash_entries = false;
+  std::vector<uint64_t> first_terms;  // By shard.
+};
+
+// The root's shard accepts the repairs of an audit until the next one begins.
+struct Audit {
+  ClusterClient& cluster;
+  uint64_t id = 0;
 };
 
 struct LostAndFound {
@@ -40,8 +47,23 @@ Task<Result<typename Method::Response>> call_shard(ClusterClient& cluster, Shard
   co_return response;
 }
 
+Task<Result<uint64_t>> begin_audit(ClusterClient& cluster) {
+  proto::RepairNamespace::Request request;
+  request.set_begins_audit(true);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response,
+                           co_await call_shard<proto::RepairNamespace>(cluster, kRootShard, request));
+  co_return response.audit_id();
+}
+
+Task<Status> send_repair(const Audit& audit, proto::RepairNamespace::Request request) {
+  request.set_audit_id(audit.id);
+  request.set_repair_id(get_random()());
+  co_return (co_await call_shard<proto::RepairNamespace>(audit.cluster, kRootShard, std::move(request))).get_status();
+}
+
 Task<Result<Findings>> audit_shards(std::span<const RemoteExport> shards, Caller caller) {
   Findings findings;
+  for (const RemoteExport& shard : shards) findings.first_terms.push_back(get_first_term(shard.position.term()));
   DCFS_CO_ASSIGN_OR_RETURN(findings.unrepaired_shards, co_await list_unrepaired_shards(shards));
   const std::string prefix = make_trash_prefix();
   const auto visit_page = [&](proto::StatePage page) -> Task<Status> {
@@ -68,7 +90,7 @@ Task<Result<Findings>> audit_cluster(ClusterClient& cluster, Caller caller) {
 }
 
 // Only the owner of the root may look into it, because its inodes have lost the protection of their directories.
-Task<Status> create_lost_and_found(ClusterClient& cluster, const std::string& name, const proto::Attributes& root) {
+Task<Status> create_lost_and_found(const Audit& audit, const std::string& name, const proto::Attributes& root) {
   proto::RepairNamespace::Request request;
   proto::EntryRecord entry;
   entry.set_file_type(S_IFDIR);
@@ -79,13 +101,14 @@ Task<Status> create_lost_and_found(ClusterClient& cluster, const std::string& na
   attributes.set_group_id(root.group_id());
   attributes.set_parent_id(root.inode_id());
   attributes.set_volume_id(root.volume_id());
-  const auto response = co_await call_shard<proto::RepairNamespace>(cluster, get_owner_shard(kRootInode), request);
-  co_return response.get_code() == ErrorCode::kStaleVersion ? Status() : response.get_status();
+  const Status status = co_await send_repair(audit, std::move(request));
+  co_return status.get_code() == ErrorCode::kStaleVersion ? Status() : status;
 }
 
 // Appends underscores to the name while something other than a directory has it. The inodes of a volume that the root's
 // shard has lost go to the root.
-Task<Result<LostAndFound>> find_lost_and_found(ClusterClient& cluster, VolumeId volume_id) {
+Task<Result<LostAndFound>> find_lost_and_found(const Audit& audit, VolumeId volume_id) {
+  ClusterClient& cluster = audit.cluster;
   proto::Lookup::Request lookup;
   lookup.set_directory_id(kRootInode);
   std::string parent_path = "/";
@@ -105,7 +128,7 @@ Task<Result<LostAndFound>> find_lost_and_found(ClusterClient& cluster, VolumeId 
                              co_await call_shard<proto::Lookup>(cluster, get_owner_shard(kRootInode), lookup));
     const InodeId id = found.inode_id();
     if (id == 0) {
-      DCFS_CO_RETURN_IF_ERROR(co_await create_lost_and_found(cluster, lookup.name(), found.directory().attributes()));
+      DCFS_CO_RETURN_IF_ERROR(co_await create_lost_and_found(audit, lookup.name(), found.directory().attributes()));
       continue;
     }
     proto::GetAttributes::Request request;
@@ -133,25 +156,24 @@ Task<Status> link_to_lost_and_found(ClusterClient& cluster, const LostAndFound& 
   co_return Status();
 }
 
-Task<Status> apply_steps(ClusterClient& cluster, const std::vector<proto::NamespaceStep>& steps) {
+Task<Status> apply_steps(const Audit& audit, const std::vector<proto::NamespaceStep>& steps) {
   proto::RepairNamespace::Request request;
   request.mutable_steps()->Assign(steps.begin(), steps.end());
-  const ShardId shard = get_owner_shard(steps.front().inode_id());
-  co_return (co_await call_shard<proto::RepairNamespace>(cluster, shard, std::move(request))).get_status();
+  return send_repair(audit, std::move(request));
 }
 
-Task<Status> apply_repair(ClusterClient& cluster, const LostAndFound& directory, Repair& repair) {
+Task<Status> apply_repair(const Audit& audit, const LostAndFound& directory, Repair& repair) {
   if (repair.lost_entry.inode_id() != 0)
-    DCFS_CO_RETURN_IF_ERROR(co_await link_to_lost_and_found(cluster, directory, repair));
-  co_return co_await apply_steps(cluster, repair.steps);
+    DCFS_CO_RETURN_IF_ERROR(co_await link_to_lost_and_found(audit.cluster, directory, repair));
+  co_return co_await apply_steps(audit, repair.steps);
 }
 
 // Returns false if the former name is taken, or its directory does not exist.
-Task<Result<bool>> restore_former_link(ClusterClient& cluster, Repair repair, const Reporter& report) {
+Task<Result<bool>> restore_former_link(const Audit& audit, Repair repair, const Reporter& report) {
   const Link& link = repair.former_link;
   if (link.directory == 0) co_return false;
   repair.steps.insert(repair.steps.begin(), make_entry_step(link.directory, link.name, 0, repair.lost_entry));
-  const Status status = co_await apply_steps(cluster, repair.steps);
+  const Status status = co_await apply_steps(audit, repair.steps);
   const ErrorCode code = status.get_code();
   if (code == ErrorCode::kStaleVersion || code == ErrorCode::kStaleInode || code == ErrorCode::kNotFound)
     co_return false;
@@ -162,7 +184,7 @@ Task<Result<bool>> restore_former_link(ClusterClient& cluster, Repair repair, co
 }
 
 // A repair that fails is found again by the next audit, unless a client has made it unnecessary.
-Task<> apply_repairs(ClusterClient& cluster, const LostAndFound& directory, std::span<Repair> repairs,
+Task<> apply_repairs(const Audit& audit, const LostAndFound& directory, std::span<Repair> repairs,
                      const Reporter& report, Status& failure) {
   size_t next_index = 0;
   TaskScope workers;
@@ -170,7 +192,7 @@ Task<> apply_repairs(ClusterClient& cluster, const LostAndFound& directory, std:
     workers.spawn([&]() -> Task<> {
       while (next_index < repairs.size()) {
         Repair& repair = repairs[next_index++];
-        const Status status = co_await apply_repair(cluster, directory, repair);
+        const Status status = co_await apply_repair(audit, directory, repair);
         if (status.is_ok()) {
           report("  " + repair.description);
         } else {
@@ -183,14 +205,14 @@ Task<> apply_repairs(ClusterClient& cluster, const LostAndFound& directory, std:
 }
 
 // Stale entries go first, because /lost+found may be one of them.
-Task<Status> apply_round(ClusterClient& cluster, std::vector<Repair> repairs, const Reporter& report) {
+Task<Status> apply_round(const Audit& audit, std::vector<Repair> repairs, const Reporter& report) {
   const auto lost_inodes =
       std::ranges::partition(repairs, [](const Repair& repair) { return repair.lost_entry.inode_id() == 0; });
   Status failure;
-  co_await apply_repairs(cluster, LostAndFound(), {repairs.begin(), lost_inodes.begin()}, report, failure);
+  co_await apply_repairs(audit, LostAndFound(), {repairs.begin(), lost_inodes.begin()}, report, failure);
   std::map<VolumeId, std::vector<Repair>> repairs_by_volume;
   for (Repair& repair : lost_inodes) {
-    const Result<bool> is_restored = co_await restore_former_link(cluster, repair, report);
+    const Result<bool> is_restored = co_await restore_former_link(audit, repair, report);
     if (!is_restored.is_ok()) {
       failure = is_restored.get_status();
     } else if (!*is_restored) {
@@ -198,8 +220,8 @@ Task<Status> apply_round(ClusterClient& cluster, std::vector<Repair> repairs, co
     }
   }
   for (auto& [volume_id, volume_repairs] : repairs_by_volume) {
-    DCFS_CO_ASSIGN_OR_RETURN(const LostAndFound directory, co_await find_lost_and_found(cluster, volume_id));
-    co_await apply_repairs(cluster, directory, volume_repairs, report, failure);
+    DCFS_CO_ASSIGN_OR_RETURN(const LostAndFound directory, co_await find_lost_and_found(audit, volume_id));
+    co_await apply_repairs(audit, directory, volume_repairs, report, failure);
   }
   co_return failure;
 }
@@ -208,10 +230,17 @@ Task<Status> apply_round(ClusterClient& cluster, std::vector<Repair> repairs, co
 Task<Result<Findings>> apply_rounds(ClusterClient& cluster, Caller caller, const Reporter& report) {
   Status failure;
   for (int round = 0; round < kMaxRoundCount; ++round) {
+    // fsck ends the audit of another command only if something needs a repair. So one of two commands gets through.
+    if (caller == Caller::kFsck) {
+      DCFS_CO_ASSIGN_OR_RETURN(Findings findings, co_await audit_cluster(cluster, caller));
+      if (findings.repairs.empty()) co_return findings;
+    }
+    Audit audit{cluster};
+    DCFS_CO_ASSIGN_OR_RETURN(audit.id, co_await begin_audit(cluster));
     DCFS_CO_ASSIGN_OR_RETURN(Findings findings, co_await audit_cluster(cluster, caller));
     if (findings.repairs.empty()) co_return findings;
     report(fmt::format("Repairing {} differences between the shards:", findings.repairs.size()));
-    failure = co_await apply_round(cluster, std::move(findings.repairs), report);
+    failure = co_await apply_round(audit, std::move(findings.repairs), report);
   }
   co_return make_error(ErrorCode::kUnavailable, "the shards still disagree after {} rounds of repairs: {}",
                        kMaxRoundCount, failure.to_string());
@@ -243,7 +272,9 @@ Task<Result<bool>> repair_namespace(ClusterClient& cluster, Reporter report) {
   // Servers before release 0.5.0 lack this method.
   if (findings.has_trash_entries) DCFS_CO_RETURN_IF_ERROR(co_await restart_trash_retention(cluster, report));
   for (const ShardId shard : findings.unrepaired_shards) {
-    DCFS_CO_RETURN_IF_ERROR(co_await call_shard<proto::EndNamespaceRepair>(cluster, shard, {}));
+    proto::EndNamespaceRepair::Request request;
+    request.set_first_term(findings.first_terms[shard]);
+    DCFS_CO_RETURN_IF_ERROR(co_await call_shard<proto::EndNamespaceRepair>(cluster, shard, request));
   }
   co_return true;
 }

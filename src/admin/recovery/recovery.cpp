@@ -144,6 +144,10 @@ class Recovery {
       options_.report(
           "The drives may not record the revocations and evictions since the backup. Repeat them before `dcfs fsck`, "
           "including that of shared-client.");
+    } else if (backup_ == nullptr && !marks_.has_marks && get_map().has_feature(features::kClientIdentities)) {
+      options_.report(
+          "The drives record no revocation or eviction. Repeat any that the recovered state may lack before `dcfs "
+          "fsck`, including that of shared-client.");
     } else if (marks_.may_omit_evictions) {
       options_.report(
           fmt::format("The drives record only the last {} evictions. Repeat any earlier ones that the "
@@ -666,6 +670,13 @@ class Recovery {
       options_.report(fmt::format("Credential {} stays revoked, as the drives show.", name));
     for (const proto::CredentialRecord& credential : rewritten.change.map().credentials()) {
       if (credential.state() != proto::CredentialRecord::SUSPENDED) continue;
+      if (rewritten.suspect_names.contains(credential.name())) {
+        options_.report(
+            fmt::format("Credential {} is suspended, and may have been revoked: the drives do not name every "
+                        "revocation. Extend it only if you know that this key is valid.",
+                        credential.name()));
+        continue;
+      }
       options_.report(fmt::format(
           "Credential {0} is suspended. Unless it was revoked, run `dcfs credential extend {0}`.", credential.name()));
     }

@@ -11,6 +11,7 @@
 #include "metadata/leader/tables/claim_table.h"
 #include "metadata/leader/tables/inode_placer.h"
 #include "metadata/leader/tables/keyed_mutex.h"
+#include "metadata/leader/tables/namespace_audit_table.h"
 #include "metadata/leader/tables/read_lease_table.h"
 #include "metadata/leader/tables/size_watch_table.h"
 #include "metadata/leader/tables/stripe_history.h"
@@ -120,6 +121,7 @@ struct Leadership {
   bool is_compaction_expedited = false;  // Applies to the next scan of the compaction queue.
 
   std::map<uint64_t, Future<Result<uint32_t>>> recounts;  // By id, until the caller has the result.
+  NamespaceAuditTable namespace_audits;
 
   uint64_t proposal_count = 0;
   std::set<uint64_t> pending_proposal_numbers;

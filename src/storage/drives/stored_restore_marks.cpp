@@ -1,6 +1,12 @@
 #include "storage/drives/stored_restore_marks.h"
 
 namespace dcfs::storage {
+namespace {
+
+// A server of release 0.5.1 does not trim the history, and needs space for further evictions.
+constexpr size_t kRollbackReserveSize = 48;
+
+}  // namespace
 
 proto::RestoreMarks parse_restore_marks(const GenerationMarks& marks) {
   proto::RestoreMarks parsed;
@@ -11,6 +17,7 @@ proto::RestoreMarks parse_restore_marks(const GenerationMarks& marks) {
 Status add_restore_marks(const proto::RestoreMarks& update, GenerationMarks& marks) {
   proto::RestoreMarks merged = parse_restore_marks(marks);
   merge_restore_marks(update, merged);
+  trim_revocation_history(merged, kMaxRestoreMarksSize - kRollbackReserveSize);
   if (merged.ByteSizeLong() > kMaxRestoreMarksSize) {
     return make_error(ErrorCode::kInvalidArgument, "restore_marks would have {} bytes, expected at most {}",
                       merged.ByteSizeLong(), kMaxRestoreMarksSize);

@@ -90,8 +90,14 @@ Task<Result<proto::StoreFloors::Response>> DriveSurveyService::store_floors(prot
     }
     return when_all(std::move(writes));
   };
-  co_await threads_.call_all(store_thread_floors);
-  co_return proto::StoreFloors::Response();
+  Status failure(ErrorCode::kIoError, "the server has no working data drive");
+  for (const std::vector<Status>& statuses : co_await threads_.call_all(store_thread_floors)) {
+    for (const Status& status : statuses) {
+      if (status.is_ok()) co_return proto::StoreFloors::Response();
+      failure = status;
+    }
+  }
+  co_return failure;
 }
 
 Task<Result<SurveyDrives::Response>> DriveSurveyService::survey_drives(FeatureLevel caller_level) {

@@ -28,7 +28,15 @@ TEST(RestoreMarksTest, ShowEveryRevocationAndFewOthers) {
   for (uint64_t id = 0; id < 40; ++id) EXPECT_TRUE(is_revoked_after(marks, id, 9));
   int false_count = 0;
   for (uint64_t id = 40; id < 10'040; ++id) false_count += is_revoked_after(marks, id, 9) ? 1 : 0;
-  EXPECT_LT(false_count, 100);
+  EXPECT_EQ(false_count, 0);
+}
+
+TEST(RestoreMarksTest, AnOutdatedUpdateDisplacesNoLaterRevocation) {
+  proto::RestoreMarks marks = make_revocations(400, 1);
+  merge_restore_marks(make_revocations(200, 1), marks);
+  trim_revocation_history(marks, kMaxRestoreMarksSize);
+  for (uint64_t id = 300; id < 400; ++id) EXPECT_TRUE(is_revoked_after(marks, id, 0)) << id;
+  for (uint64_t id = 1; id < 400; ++id) EXPECT_TRUE(is_in_revocation_filter(marks, id)) << id;
 }
 
 TEST(RestoreMarksTest, AreExactForAFewRevocationsAfterManyEarlierOnes) {
@@ -47,6 +55,7 @@ TEST(RestoreMarksTest, TheLargestFitIntoASuperblockAndKeepTheLatestEvictions) {
   backup.mutable_indexes()->Resize(kMaxMarkedShardCount, kMaxCounter);
   proto::RestoreMarks marks;
   merge_restore_marks(update, marks);
+  trim_revocation_history(marks, kMaxRestoreMarksSize);
   EXPECT_LE(marks.ByteSizeLong(), kMaxRestoreMarksSize);
   EXPECT_EQ(marks.evicted_client_ids(0), 101 - kMaxMarkedEvictionCount);
 }

@@ -1,3 +1,4 @@
+#include "cluster/generation.h"
 #include "common/timeouts.h"
 #include "metadata/leader/handlers/coordinator.h"
 #include "metadata/leader/handlers/handlers.h"
@@ -24,18 +25,28 @@ Status check_steps(const proto::RepairNamespace::Request& request) {
   return {};
 }
 
-}  // namespace
-
-Response<proto::RepairNamespace> handle_request(Leadership& leadership,
-                                                const proto::RepairNamespace::Request& request) {
-  DCFS_CO_RETURN_IF_ERROR(check_steps(request));
+Task<Status> execute_repair(Leadership& leadership, const proto::RepairNamespace::Request& request) {
   NamespacePlan plan;
   for (const proto::NamespaceStep& step : request.steps()) plan.add_step(step.inode_id()) = step;
   if (request.has_new_inode()) *plan.changes[leadership.shard_id].mutable_new_inode() = request.new_inode();
   plan.changes.try_emplace(leadership.shard_id);
   for (auto& [shard_id, change] : plan.changes) change.set_is_repair(true);
-  DCFS_CO_RETURN_IF_ERROR(co_await execute_plan(leadership, proto::RequestHeader(), std::move(plan)));
-  co_return proto::RepairNamespace::Response();
+  co_return (co_await execute_plan(leadership, proto::RequestHeader(), std::move(plan))).get_status();
+}
+
+}  // namespace
+
+Response<proto::RepairNamespace> handle_request(Leadership& leadership,
+                                                const proto::RepairNamespace::Request& request) {
+  proto::RepairNamespace::Response response;
+  if (request.begins_audit()) {
+    response.set_audit_id(co_await leadership.namespace_audits.begin_audit());
+    co_return response;
+  }
+  DCFS_CO_RETURN_IF_ERROR(check_steps(request));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.namespace_audits.run_repair(request.audit_id(), request.repair_id(),
+                                                                          execute_repair(leadership, request)));
+  co_return response;
 }
 
 Response<proto::PurgeUnlinkedInode> handle_request(Leadership& leadership,
@@ -52,7 +63,10 @@ Response<proto::PurgeUnlinkedInode> handle_request(Leadership& leadership,
 }
 
 Response<proto::EndNamespaceRepair> handle_request(Leadership& leadership,
-                                                   const proto::EndNamespaceRepair::Request& /*request*/) {
+                                                   const proto::EndNamespaceRepair::Request& request) {
+  if (request.first_term() != 0 && request.first_term() != get_first_term(leadership.term)) {
+    co_return make_error(ErrorCode::kStaleVersion, "shard {} was recovered again after the audit", leadership.shard_id);
+  }
   proto::ShardCommand command;
   command.set_end_repair(true);
   if (read_shard_record(leadership.get_state()).awaits_repair()) {

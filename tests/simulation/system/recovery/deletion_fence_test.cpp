@@ -384,6 +384,69 @@ TEST_P(SupersededMajorityTest, FilesThatAreDeletedThereKeepTheirPieces) {
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
 }
 
+// The parameter is a setting under which three silent failure domains would be a tolerated loss.
+class SupersededSettingTest : public testing::TestWithParam<std::pair<std::string, std::string>> {};
+
+INSTANTIATE_TEST_SUITE_P(Settings, SupersededSettingTest,
+                         testing::Values(std::pair("layout.parity_pieces", "3"),
+                                         std::pair("layout.max_pieces_per_rack", "2")));
+
+TEST_P(SupersededSettingTest, DoesNotLetASupersededMajorityDelete) {
+  SimulatedClusterOptions cluster_options = make_options(15);
+  if (GetParam().first == "layout.max_pieces_per_rack") cluster_options.placement_rack_count = 5;
+  RecoveryFixture fixture(cluster_options);
+  write_files(fixture);
+  // The superseded shard would keep the files that the writer may have open.
+  ASSERT_OK(fixture.writer.run([](FileSystem& files) { return files.disconnect(); }));
+  // They are one placement rack, if there are any.
+  const ServerId first_id = fixture.list_voters(kShardGroup).back() % 5;
+  const std::vector<ServerId> fenced_servers{first_id, first_id + 5, first_id + 10};
+  std::vector<ServerId> lost_servers = list_servers(0, 15);
+  std::erase_if(lost_servers, [&](ServerId id) { return id % 5 == first_id; });
+  ASSERT_OK(fixture.back_up());
+  fixture.crash_servers(lost_servers);
+  recovery::RecoveryOptions options = fixture.make_options(true, fenced_servers);
+  options.is_forced = true;
+  ASSERT_OK(fixture.run_recovery(options));
+  fixture.crash_servers(fenced_servers);
+  fixture.start_servers(lost_servers);
+  fixture.run_for(30s);
+  SimulatedClient& operator_client = fixture.cluster.add_rpc_client(Role::kAdministrator);
+  proto::SetSetting::Request request;
+  request.set_key(GetParam().first);
+  request.set_value(GetParam().second);
+  const auto response = fixture.cluster.run(operator_client, [&] {
+    return operator_client.cluster->call_leader<proto::SetSetting>(kManagerRaftGroup, request, 10s);
+  });
+  EXPECT_THAT(response.get_status().get_message(), HasSubstr("deletions are suspended"));
+  TestClient client(fixture.cluster);
+  for (int index = 0; index < kFileCount; ++index) ASSERT_OK(client.remove(std::to_string(index)));
+  fixture.run_for(1min);
+
+  fixture.start_servers(fenced_servers);
+  fixture.run_for(1min);
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+// Their drives would return without the fence, and then vouch for an empty `directory`.
+TEST(DeletionFenceTest, AServerWithoutAWorkingDriveDoesNotCountAsFenced) {
+  RecoveryFixture fixture(make_options(7));
+  write_files(fixture);
+  std::vector<ServerId> lost_servers = fixture.list_voters(kShardGroup);
+  lost_servers.resize(3);
+  fixture.crash_servers(lost_servers);
+  const ServerId id = fixture.list_running_servers().back();
+  SimulatedDrive& drive = *fixture.cluster.get_server(id).drives[0];
+  drive.set_failing(true);
+  fixture.run_for(5s);
+  const recovery::RecoveryOptions options = fixture.make_options(false, fixture.list_running_servers());
+  EXPECT_THAT(fixture.run_recovery(options).get_message(), HasSubstr("cannot be fenced"));
+  fixture.crash_servers({id});
+  drive.set_failing(false);
+  fixture.start_servers({id});
+  ASSERT_OK(fixture.run_recovery(options));
+}
+
 // The parameter is the Raft group that loses three voters.
 class LostWitnessTest : public testing::TestWithParam<RaftGroupId> {};
 

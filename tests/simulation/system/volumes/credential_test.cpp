@@ -259,6 +259,94 @@ TEST_F(CredentialTest, ARestoreRevivesNoRevokedKey) {
   EXPECT_NE(read_own_file(revoked), ErrorCode::kOk);
 }
 
+// The parameter is the number of revocations after the backup. 200 more precede it.
+class ManyRevocationsTest : public CredentialTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Counts, ManyRevocationsTest, testing::Values(8, 80, 200));
+
+TEST_P(ManyRevocationsTest, ARestoreRevokesNoValidKeyAndRevivesNoRevokedOneSilently) {
+  constexpr int kValidCount = 20;
+  constexpr int kExactCount = 80;
+  const int backup_index = kValidCount + 200;
+  const int end_index = backup_index + GetParam();
+  const auto make_name = [](int index) { return fmt::format("team{}", index); };
+  proto::UpdateCredential::Request update;
+  const auto update_key = [&](int index) {
+    update.set_name(make_name(index));
+    return administer(update_credential, update);
+  };
+  for (int index = 0; index < end_index; ++index) {
+    proto::CreateCredential::Request request;
+    request.mutable_credential()->set_name(make_name(index));
+    KeyDigest key_digest;
+    std::ranges::copy(make_test_string(key_digest.size(), index), key_digest.begin());
+    ASSERT_TRUE(administer(create_credential, request, key_digest, std::vector<std::string>{"own:ro"}).is_ok());
+  }
+  update.set_revokes(true);
+  for (int index = kValidCount; index < end_index; ++index) {
+    if (index == backup_index) {
+      ASSERT_TRUE(back_up().is_ok());
+    }
+    ASSERT_TRUE(update_key(index).is_ok());
+  }
+  erase_stores(list_running_servers(), "");
+  ASSERT_EQ(restore().get_message(), "");
+  update.set_revokes(false);
+  for (int index = 0; index < kValidCount; ++index) EXPECT_EQ(update_key(index).get_message(), "");
+  for (int index = backup_index; index < end_index; ++index) {
+    const bool is_reported = output.find(make_name(index) + " is suspended, and may have been") != std::string::npos;
+    EXPECT_TRUE((is_reported && index < end_index - kExactCount) || !update_key(index).is_ok()) << index;
+  }
+  EXPECT_EQ(output.find("may have been revoked") != std::string::npos, GetParam() > kExactCount);
+}
+
+TEST_F(CredentialTest, AQuorumRecoverySaysIfTheDrivesRecordNoRevocation) {
+  for (const bool has_marks : {false, true}) {
+    if (has_marks) add_team("team", {"own:ro"});
+    std::vector<ServerId> lost_servers = list_voters(kManagerRaftGroup);
+    lost_servers.resize(3);
+    erase_stores(lost_servers, "0-");
+    output.clear();
+    ASSERT_EQ(recover_quorum().get_message(), "");
+    EXPECT_EQ(output.find("The drives record no revocation") == std::string::npos, has_marks) << output;
+  }
+}
+
+TEST_F(CredentialTest, ARevocationThatNoDriveCanStoreSaysSo) {
+  add_team("team", {"own:ro"});
+  for (const ServerId id : list_running_servers()) cluster.get_server(id).drives[0]->set_failing(true);
+  run_for(3s);
+  EXPECT_NE(update_team("team", /*revokes=*/true).get_message().find("a recovery could undo"), std::string::npos);
+}
+
+// The parameter is the number of the shard's voters that are lost, beginning with its leader.
+class RefusedClientTest : public CredentialTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(LostVoters, RefusedClientTest, testing::Values(1, 3, 5));
+
+// No server tells such a client of the new leader.
+TEST_P(RefusedClientTest, ItsCallsAreRefusedAlthoughTheLeaderThatItKnowsIsLost) {
+  SimulatedClient& team = add_team("team", {"own:rw"});
+  ASSERT_EQ(read_own_file(team), ErrorCode::kOk);
+  ASSERT_TRUE(back_up().is_ok());
+  const RaftGroupId raft_group = get_raft_group_of_shard(get_owner_shard(own));
+  std::vector<ServerId> lost_servers = list_voters(raft_group);
+  std::ranges::iter_swap(lost_servers.begin(), std::ranges::find(lost_servers, cluster.find_leader(raft_group)));
+  lost_servers.resize(GetParam());
+  team.process->pause();
+  crash_servers(lost_servers);
+  erase_stores(list_running_servers(), "0-");
+  ASSERT_EQ(run_recovery(make_options(true, list_running_servers())).get_message(), "");
+  team.process->resume();
+  run_for(3s);
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  const auto create_directory = [&] { return team.file_system->create_inode(own, "new", {.mode = S_IFDIR}); };
+  EXPECT_EQ(cluster.run(team, create_directory).get_code(), ErrorCode::kPermissionDenied);
+  EXPECT_LT(cluster.get_simulator().get_time() - start_time, 2s);
+  ASSERT_TRUE(update_team("team", /*revokes=*/false).is_ok());
+  EXPECT_EQ(cluster.run(team, create_directory).get_status().get_message(), "");
+}
+
 TEST_F(CredentialTest, ARevocationEndsAReadThatIsFetchingPieces) {
   SimulatedClient& team = add_team("team", {"own:ro"});
   const FileHandle handle = *cluster.run(team, [&] { return team.file_system->open(own_file, {}); });
