@@ -26,6 +26,7 @@ struct SplicePosition {
   uint64_t source_offset = 0;
   uint64_t remaining_length = 0;  // The source can end earlier.
   bool ends_at_source_size = false;
+  uint64_t source_size = 0;  // The kernel's cached one.
 };
 
 // The kernel updates the offset at `address`, or else the file position, only when the call returns.
@@ -80,7 +81,8 @@ std::optional<SplicePosition> find_position(const Transfer& transfer, std::optio
                         .source_inode = inode,
                         .source_offset = *source_start + (transfer.get_end() - *target_start),
                         .remaining_length = end - transfer.get_end(),
-                        .ends_at_source_size = !is_sendfile};
+                        .ends_at_source_size = !is_sendfile,
+                        .source_size = file->stx_size};
 }
 
 // `range` is aligned, because the descriptor can have O_DIRECT. The result is empty on failure.
@@ -117,6 +119,11 @@ Task<std::optional<SplicedBytes>> read_next_spliced_bytes(FileSystem& file_syste
   if (!position) co_return std::nullopt;
   const uint64_t offset = position->source_offset;
   if (position->remaining_length == 0) co_return SplicedBytes();
+  // A part that does not fill the kernel's pipe has reached an earlier end of the source.
+  const bool fills_pipe = offset % getpagesize() == 0 || transfer.length % getpagesize() == 0;
+  // A read of a file in /proc or /sys, whose size is at most a page, changes what its descriptor returns next.
+  if (!position->ends_at_source_size && (!fills_pipe || (!position->source_inode && position->source_size <= offset)))
+    co_return std::nullopt;
   const uint64_t compared_length = std::min<uint64_t>(payload.size(), kBlockSize);
   const uint64_t length =
       std::min(position->remaining_length, align_up(transfer.get_end(), kBlockSize) - transfer.get_end());
@@ -128,8 +135,6 @@ Task<std::optional<SplicedBytes>> read_next_spliced_bytes(FileSystem& file_syste
       !payload.get_string_view().ends_with(data.get_string_view().substr(index - compared_length, compared_length))) {
     co_return std::nullopt;
   }
-  // A part that does not fill the kernel's pipe has reached an earlier end of the source.
-  const bool fills_pipe = offset % getpagesize() == 0 || transfer.length % getpagesize() == 0;
   if (data.size() == index ? !position->ends_at_source_size : !fills_pipe) co_return std::nullopt;
   // A call that continues after a signal starts at the end of `transfer`, and so has no position.
   const auto inspect_call = [=, device = state.device] {

@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import MIB, kill_processes, make_data, wait_until
+from harness import MIB, kill_processes, make_data, run_command, wait_until
 from io_uring import Ring
 from system_calls import (
     BLOCK_SIZE,
@@ -455,6 +455,23 @@ def test_an_unaligned_copy_writes_exactly_its_range(paths, copy):
             assert copy(source, target, length) == len(data[:length])
             assert paths[1].read_bytes() == (b"o" * OFFSET + data[:length]).ljust(FILE_SIZE, b"o")
             paths[1].write_bytes(b"o" * FILE_SIZE)
+
+
+@requires_root
+@pytest.mark.usefixtures("private_mount_namespace")
+def test_a_copy_of_a_file_in_proc_has_one_version(paths):
+    source_path = Path("/proc/thread-self/mountinfo")
+    expected = source_path.read_text()
+    with (
+        open_descriptor(source_path, os.O_RDONLY) as source,
+        open_descriptor(paths[0], os.O_WRONLY | os.O_TRUNC) as target,
+    ):
+        # The descriptor keeps the rest of the first line, whose next version is longer.
+        os.write(target, os.read(source, 1))
+        run_command("mount", "--make-shared", expected.split()[4])
+        while os.sendfile(target, source, None, MIB) > 0:
+            pass
+    assert paths[0].read_text().splitlines()[-1] == expected.splitlines()[-1]
 
 
 @requires_root
