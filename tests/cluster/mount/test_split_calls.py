@@ -471,7 +471,9 @@ def test_a_copy_of_a_file_in_proc_has_one_version(paths):
         run_command("mount", "--make-shared", expected.split()[4])
         while os.sendfile(target, source, None, MIB) > 0:
             pass
-    assert paths[0].read_text().splitlines()[-1] == expected.splitlines()[-1]
+    # The removal of a mount point in another namespace can remove a line.
+    lines = paths[0].read_text().splitlines()
+    assert set(lines) <= set(expected.splitlines()) and lines[-1] == expected.splitlines()[-1]
 
 
 @requires_root
