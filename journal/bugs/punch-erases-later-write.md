@@ -7,6 +7,5 @@
   The shard runs such a punch without a write claim, which would wait behind those recalls. No command changes, so this works at every feature level.
   If the lease is lost nevertheless, a read of those pages waits for the thread, or fails.
 - **Cost.** One lease for the first punch of an open file, and for each after another client's access. Other clients wait for the punching thread. With a server of an earlier release, a contended punch takes 2 s and loses its pin, so that a fault on its pages can raise `SIGBUS` if another client has written into the hole.
-- **Remains.** A process on the punching mount can see the hole and store into it while the call is still running. The thread then drops that store. `fuse_file_fallocate` excludes no fault, and the only other answer to the fault is `SIGBUS`.
+- **Remains.** [A store into the hole during the call](punch-discards-store.md).
 - **Test.** `test_a_punch_that_returns_late_erases_no_later_write_or_store`, `test_a_punch_that_returns_late_hides_no_later_write`.
-- **L62 has no fix with writable mappings, from reading.** The punching thread waits for the lock of each page that is being read, so the mount must answer that READ or raise `SIGBUS`. The faulting thread can then store before the other drops the page.

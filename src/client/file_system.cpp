@@ -383,6 +383,11 @@ bool FileSystem::is_writable(FileHandle handle) const {
   return state.is_ok() && (*state)->flags.is_writable;
 }
 
+bool FileSystem::may_dirty_pages(FileHandle handle) const {
+  const auto state = components_->files.get_handle(handle);
+  return state.is_ok() && (*state)->flags.may_dirty_pages;
+}
+
 Task<Status> FileSystem::write_back(FileHandle handle, uint64_t offset, Buffer data) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
@@ -395,6 +400,13 @@ Task<Status> FileSystem::write_back(FileHandle handle, uint64_t offset, Buffer d
 void FileSystem::discard_stores(InodeId inode, uint64_t offset, uint64_t length, const Status& cause) {
   if (const auto file = components_->files.find_file(inode))
     client::discard_stores(*file, {offset, offset + length}, cause);
+}
+
+void FileSystem::report_lost_stores(InodeId inode, const Status& cause) {
+  const auto file = components_->files.find_file(inode);
+  if (!file) return;
+  file->record_unseen_loss(cause);
+  file->handles.set_earlier_losses(cause);
 }
 
 Task<> FileSystem::invalidate_pages(InodeId inode, uint64_t offset, uint64_t length) {

@@ -6,6 +6,7 @@
 
 #include "cluster/file_range.h"
 #include "common/ids.h"
+#include "common/timeouts.h"
 #include "fuse/coherence/caller.h"
 #include "fuse/coherence/inode_opener.h"
 #include "fuse/coherence/notifier_threads.h"
@@ -44,6 +45,18 @@ class KernelNotifier {
   // Runs `function`, which may wait for a reply of this mount, like a NotifierThreads::Job.
   Task<> run_function(std::function<void()> function) {
     return threads_->run([function = std::move(function)](int) { function(); });
+  }
+  // The same for a `function` that can wait for a lock of another process, whose owner may wait for the caller. Returns
+  // its result, or nothing after a timeout.
+  template <typename Function>
+  Task<std::optional<std::invoke_result_t<Function>>> inspect_process(Function function) {
+    using Value = std::invoke_result_t<Function>;
+    const auto result = std::make_shared<Value>();
+    const auto run = [&]() -> Task<Value> {
+      co_await run_function([result, function] { *result = function(); });
+      co_return *result;
+    };
+    co_return co_await run_with_deadline(run(), get_time() + timeouts::kSessionTerm);
   }
   // Sends a REMOVEXATTR request under the inode's lock. When it returns true, the mount has received all requests of
   // the write calls that were in progress. Returns false if InodeOpener fails.

@@ -2,7 +2,9 @@
 
 #include "client/types/kernel_cache.h"
 #include "fuse/coherence/cached_reads.h"
+#include "fuse/coherence/lost_lock_stores.h"
 #include "fuse/coherence/page_records.h"
+#include "fuse/coherence/punched_stores.h"
 #include "fuse/coherence/truncations.h"
 #include "fuse/transport/channel.h"
 
@@ -12,7 +14,8 @@ namespace dcfs::fuse {
 class PageCache : public KernelCache {
  public:
   PageCache(FileSystem& file_system, Channel& channel, KernelNotifier& notifier, CachedSizes& sizes,
-            Truncations& truncations, std::unique_ptr<SupervisorMemory> memory);
+            Truncations& truncations, LostLockStores& lost_lock_stores, PunchedStores& punched_stores,
+            std::unique_ptr<SupervisorMemory> memory);
   PageCache(const PageCache&) = delete;
   PageCache& operator=(const PageCache&) = delete;
   ~PageCache() override { file_system_.set_kernel_cache(nullptr); }
@@ -88,6 +91,8 @@ class PageCache : public KernelCache {
   KernelNotifier& notifier_;
   CachedSizes& sizes_;
   Truncations& truncations_;
+  LostLockStores& lost_lock_stores_;
+  PunchedStores& punched_stores_;
   CachedReads cached_reads_;
   std::multiset<InodeId> write_backs_;  // In progress.
   // One for each barrier in flight: whether a write-back of the inode has been in progress since it was sent.

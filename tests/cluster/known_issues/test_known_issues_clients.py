@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import fcntl
 import mmap
 import os
 import subprocess
@@ -10,10 +9,10 @@ import sys
 import time
 
 import pytest
-from harness import Cluster, run_command
+from harness import Cluster
 from known_issue import expect_known_failure, mark_known_issue
 from networked_cluster import NetworkedCluster, configure_network
-from test_lock_loss import get_errno, take_lock_during_pause
+from test_lock_loss import get_errno
 from test_mount_restart import crash_and_restart
 
 
@@ -34,27 +33,6 @@ def test_a_writer_without_drives_delays_others_like_one_that_is_cut_off(prepare_
         os.close(descriptor)
     with expect_known_failure():
         assert duration < 10
-
-
-@mark_known_issue("a process that has lost a lock can store to a page that another has loaded", is_race=True)
-def test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has_loaded(cluster, mounts):
-    paused_mount, mount = mounts
-    for name in ("lock", "mapped"):
-        (mount / name).write_bytes(b"old")
-    script = "import mmap, sys; file = open(sys.argv[1], 'r+b'); mmap.mmap(file.fileno(), 0)[0]"
-    with (
-        open(paused_mount / "lock", "rb") as lock_file,
-        open(paused_mount / "mapped", "r+b") as file,
-        mmap.mmap(file.fileno(), 0) as mapping,
-        open("/dev/zero", "rb", buffering=0) as zeros,
-    ):
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        with take_lock_during_pause(cluster, paused_mount, mount / "lock"), contextlib.suppress(OSError):
-            run_command(sys.executable, "-c", script, paused_mount / "mapped")
-            zeros.readinto(mapping)  # A page fault that fails gives EFAULT here, not SIGBUS.
-            mapping.flush()
-    with expect_known_failure():
-        assert (mount / "mapped").read_bytes() == b"old"
 
 
 @mark_known_issue("the kernel and the mount each report the failed write-back of lost stores", is_race=True)

@@ -55,13 +55,14 @@ def test_cached_reads_succeed_beside_asynchronous_overwrites_on_their_mount(moun
 
 
 @mark_known_issue("a punch discards a store into its hole that precedes its return", is_race=True)
-def test_a_punch_discards_no_store_that_follows_a_load_of_its_hole(cluster):
+@pytest.mark.parametrize("length", [100, BLOCK_SIZE], ids=["partial_page", "whole_page"])
+def test_a_punch_discards_no_store_that_follows_a_load_of_its_hole(cluster, length):
     path = cluster.mount() / "file"
     path.write_bytes(bytes(BLOCK_SIZE))
     with map_file(path) as (descriptor, mapping), create_late_executor() as executor:
         for _ in repeat_for(5):
             os.pwrite(descriptor, b"o", 0)
-            punch = executor.submit(allocate_range, descriptor, PUNCH_MODE, 0, BLOCK_SIZE)
+            punch = executor.submit(allocate_range, descriptor, PUNCH_MODE, 0, length)
             while mapping[0] != 0 and not punch.done():
                 time.sleep(0.001)
             mapping[0] = 1

@@ -24,6 +24,7 @@ from system_calls import (
     run_in_children,
 )
 from test_cached_sizes import get_cached_size, read_with_sendfile
+from test_lock_loss import get_errno
 from test_mapping_races import repeat_in_child
 from test_mappings import map_file, repeat_for
 from test_mount_restart import crash_and_restart, list_process_ids
@@ -125,6 +126,22 @@ def test_a_punch_that_returns_late_erases_no_later_write_or_store(mounts, mode, 
             punch.result()
             mapping.flush()
             assert os.pread(other, STORE_OFFSET + 1, 0) == b"n" * STORE_OFFSET + b"s"
+
+
+def test_msync_reports_a_store_that_a_punch_discards_after_a_load_of_its_hole(cluster):
+    path = cluster.mount() / "file"
+    path.write_bytes(bytes(BLOCK_SIZE))
+    with map_file(path) as (descriptor, mapping), create_late_executor() as executor:
+        for index, _ in enumerate(repeat_for(5)):
+            value = index % 2  # Without a store, nothing is lost.
+            os.pwrite(descriptor, b"o", 0)
+            punch = executor.submit(allocate_range, descriptor, PUNCH_MODE, 0, BLOCK_SIZE)
+            while mapping[0] != 0 and not punch.done():
+                time.sleep(0.001)
+            if value:
+                mapping[0] = value
+            punch.result()
+            assert get_errno(mapping.flush) == (0 if mapping[0] == value else errno.EIO)
 
 
 @in_each_kernel_mode

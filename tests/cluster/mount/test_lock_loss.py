@@ -313,6 +313,95 @@ def test_a_process_that_has_lost_a_lock_changes_no_page_that_it_loads_through_a_
     assert (mount / "mapped").read_bytes() == b"old"
 
 
+LOADER_SCRIPT = "import mmap, sys; file = open(sys.argv[1], 'r+b'); mmap.mmap(file.fileno(), 0)[0]"
+
+
+@pytest.mark.parametrize("is_mapped_first", [True, False])
+def test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has_loaded(
+    cluster, mounts, is_mapped_first
+):
+    paused_mount, mount = mounts
+    for name in ("lock", "mapped"):
+        (mount / name).write_bytes(b"old")
+    with contextlib.ExitStack() as stack:
+
+        def map_file():
+            return stack.enter_context(mmap.mmap(stack.enter_context(open(path, "r+b")).fileno(), 0))
+
+        stack.enter_context(contextlib.suppress(OSError))
+        path, zeros = paused_mount / "mapped", stack.enter_context(open("/dev/zero", "rb", buffering=0))
+        fcntl.flock(stack.enter_context(open(paused_mount / "lock", "rb")), fcntl.LOCK_EX)
+        mapping = map_file() if is_mapped_first else None
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            run_command(sys.executable, "-c", LOADER_SCRIPT, path)
+            if not is_mapped_first:
+                mapping = map_file()
+                run_command(sys.executable, "-c", LOADER_SCRIPT, path)
+            # A page fault that fails gives EFAULT here, not SIGBUS.
+            error = get_errno(zeros.readinto, mapping) or get_errno(mapping.flush)
+    assert error in (errno.EFAULT, errno.EIO)
+    assert (mount / "mapped").read_bytes() == b"old"
+
+
+# Its child inherits the lock and the mapping, but no descriptor of the mapped file. It runs a statement for each line.
+MAPPING_HOLDER_SCRIPT = """
+import ctypes, fcntl, mmap, os, sys
+
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+lock, descriptor, zeros = os.open("lock", os.O_RDONLY), os.open("mapped", os.O_RDWR), os.open("/dev/zero", os.O_RDONLY)
+fcntl.flock(lock, fcntl.LOCK_EX)
+address = ctypes.c_void_p(libc.mmap(None, 3, mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0)))
+os.close(descriptor)
+
+def store():
+    return libc.read(zeros, address, 1) == 1 and libc.msync(address, 3, 4) == 0
+
+if os.fork() == 0:
+    for line in sys.stdin:
+        print(eval(line), flush=True)
+"""
+
+
+@contextlib.contextmanager
+def lose_lock_with_mapping(cluster, mounts):
+    """Returns a function that evaluates an expression in the holder."""
+    paused_mount, mount = mounts
+    for name in ("lock", "mapped"):
+        (mount / name).write_bytes(b"old")
+    command = [sys.executable, "-c", MAPPING_HOLDER_SCRIPT]
+    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
+
+        def evaluate(expression):
+            print(expression, file=job.stdin, flush=True)
+            return job.stdout.readline().strip()
+
+        assert job.wait() == 0
+        assert evaluate("1") == "1"
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            pass
+        yield evaluate
+
+
+def test_a_child_that_has_inherited_a_lost_lock_and_a_mapping_changes_no_loaded_page(cluster, mounts):
+    with lose_lock_with_mapping(cluster, mounts) as evaluate:
+        run_command(sys.executable, "-c", LOADER_SCRIPT, mounts[0] / "mapped")
+        assert evaluate("store()") == "False"
+    assert (mounts[1] / "mapped").read_bytes() == b"old"
+
+
+def test_stores_survive_beside_an_idle_holder_of_a_lost_lock_and_after_its_close(cluster, mounts):
+    with (
+        lose_lock_with_mapping(cluster, mounts) as evaluate,
+        open(mounts[0] / "mapped", "r+b") as file,
+        mmap.mmap(file.fileno(), 0) as mapping,
+    ):
+        mapping[2:] = b"s"
+        mapping.flush()
+        assert evaluate("[libc.close(lock), store()][1]") == "True"
+    assert (mounts[1] / "mapped").read_bytes() == b"\0ls"
+
+
 # It becomes the parent of the job, whose lock was opened by a process that has exited.
 SUBREAPER_SCRIPT = """
 import ctypes, os, subprocess

@@ -1,0 +1,77 @@
+#include "fuse/procfs/mapping_inspection.h"
+
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <array>
+#include <set>
+#include <sstream>
+
+#include "common/inode_number.h"
+#include "fuse/procfs/caller_inspector.h"
+#include "fuse/procfs/foreign_descriptors.h"
+
+namespace dcfs::fuse {
+namespace {
+
+// A process can fork and exit during a listing.
+constexpr int kListingCount = 3;
+
+// The mode of a link in "fd" or "map_files" is the access mode of its open file. Also true on failure.
+bool may_be_read_write(uint32_t process_id, std::string_view link) {
+  constexpr mode_t kReadWrite = S_IRUSR | S_IWUSR;
+  struct stat status{};
+  return ::lstat(fmt::format("/proc/{}/{}", process_id, link).c_str(), &status) != 0 ||
+         (status.st_mode & kReadWrite) == kReadWrite;
+}
+
+}  // namespace
+
+std::map<uint32_t, bool> list_processes_on_device(dev_t device, InodeId inode) {
+  std::map<uint32_t, bool> processes;
+  std::set<uint32_t> listed_ids;
+  for (int listing = 0; listing < kListingCount; ++listing) {
+    for (const uint32_t process_id : list_other_processes()) {
+      if (!listed_ids.insert(process_id).second) continue;
+      for (const ProcessDescriptor descriptor : list_descriptors_on_device(process_id, device)) {
+        processes[process_id] |=
+            get_inode_id(descriptor) == inode && may_be_read_write(process_id, fmt::format("fd/{}", descriptor.number));
+      }
+    }
+  }
+  return processes;
+}
+
+bool has_writable_mapping(uint32_t process_id, dev_t device, InodeId inode) {
+  const auto maps = CallerInspector::get_current().open_file(process_id, "maps");
+  // A line starts like "7f00-7f80 rw-s 1000 00:2f 42", with the offset, the device and the inode number.
+  const std::string file = fmt::format(" {:02x}:{:02x} {} ", major(device), minor(device), to_inode_number(inode));
+  for (std::string line; std::getline(*maps, line);) {
+    if (line.find(file) == std::string::npos) continue;
+    char* position = line.data();
+    const uint64_t begin = std::strtoull(position, &position, 16);
+    const uint64_t end = std::strtoull(position + 1, &position, 16);
+    if (position[4] == 's' && may_be_read_write(process_id, fmt::format("map_files/{:x}-{:x}", begin, end)))
+      return true;
+  }
+  return false;
+}
+
+std::optional<uint64_t> get_page_fault_count(uint32_t process_id) {
+  const std::string text = CallerInspector::get_current().read_file(process_id, "stat");
+  std::istringstream stream(text.substr(text.rfind(')') + 1));
+  std::array<std::string, 13> fields;  // By their numbers in proc_pid_stat(5).
+  for (size_t number = 3; number < fields.size(); ++number) stream >> fields.at(number);
+  if (!stream) return std::nullopt;
+  return std::strtoull(fields[10].c_str(), nullptr, 10) + std::strtoull(fields[12].c_str(), nullptr, 10);
+}
+
+std::optional<uint64_t> get_cancelled_write_bytes(uint64_t thread_id) {
+  constexpr std::string_view kLabel = "\ncancelled_write_bytes:";
+  const std::string text = CallerInspector::get_current().read_file(thread_id, fmt::format("task/{}/io", thread_id));
+  const size_t position = text.find(kLabel);
+  if (position == std::string::npos) return std::nullopt;
+  return std::strtoull(text.c_str() + position + kLabel.size(), nullptr, 10);
+}
+
+}  // namespace dcfs::fuse
