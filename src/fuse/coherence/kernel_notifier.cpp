@@ -17,6 +17,7 @@ namespace {
 
 // The kernel changes a size first and then locks pages, so a call that has not returned may have had its effect.
 constexpr Duration kSizeCheckInterval = 200us;
+constexpr Duration kMaxQueuedCheckInterval = 500ms;
 // Any thread has short uninterruptible sleeps, so only this many in a row show that a lookup is blocked.
 constexpr int kMaxBlockedCheckCount = 500;
 constexpr Duration kWriteCheckInterval = 5ms;
@@ -49,9 +50,12 @@ void start_job(NotifierThreads& threads, const std::shared_ptr<JobProgress>& pro
 }
 
 Task<> wait_until_finished_or_blocked(JobProgress& progress) {
-  while (progress.is_running && !co_await progress.finished.wait_until(get_time() + kSizeCheckInterval)) {
+  Duration interval = kSizeCheckInterval;
+  while (progress.is_running && !co_await progress.finished.wait_until(get_time() + interval)) {
     const pid_t thread_id = progress.thread_id;
     if (thread_id != 0 && is_waiting_for_page(thread_id)) break;
+    // After an upgrade, each open file has a job in the queue, and their checks would starve the running ones.
+    interval = thread_id != 0 ? kSizeCheckInterval : std::min(interval * 5 / 4, kMaxQueuedCheckInterval);
   }
 }
 

@@ -6,6 +6,7 @@ import fcntl
 import functools
 import itertools
 import mmap
+import multiprocessing
 import os
 import re
 import shutil
@@ -25,6 +26,7 @@ from system_calls import (
     in_each_kernel_mode,
     open_descriptor,
     requires_root,
+    run_in_children,
     sync_file_system,
     try_lock,
 )
@@ -354,3 +356,38 @@ def test_another_file_system_is_refused(tmp_path):
 def test_an_append_follows_an_asynchronous_write_that_has_raced_with_a_shrink_and_an_upgrade(mounts):
     with upgrade_continuously(mounts[0]):
         check_appends_after_racing_shrinks(mounts[0], mounts[1], seconds=12)
+
+
+def get_processor_time(process_id):
+    """Returns the clock ticks of all threads."""
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    return int(fields[11]) + int(fields[12])
+
+
+def test_an_upgrade_with_many_written_files_costs_less_than_writing_them(cluster):
+    mount, process_count, file_count = cluster.mount(), 16, 800
+    process_id, barrier = cluster.mount_processes[mount].pid, multiprocessing.Barrier(process_count + 1, timeout=300)
+
+    def keep_files_open(index):
+        (mount / str(index)).mkdir()
+        descriptors = [os.open(mount / f"{index}/{name}", os.O_CREAT | os.O_WRONLY) for name in range(file_count)]
+        for descriptor in descriptors:
+            os.write(descriptor, b"x")
+        for descriptor in descriptors:
+            os.fsync(descriptor)
+        barrier.wait()
+        barrier.wait()
+        assert os.fstat(descriptors[-1]).st_size == 1
+
+    def measure_upgrade():
+        barrier.wait()
+        try:
+            writing_time = get_processor_time(process_id)
+            upgrade_mount(mount)
+        finally:
+            barrier.wait()
+        return writing_time
+
+    calls = [functools.partial(keep_files_open, index) for index in range(process_count)]
+    writing_time, *_ = run_in_children(lambda function: function(), zip([measure_upgrade, *calls]))
+    assert get_processor_time(process_id) - writing_time < writing_time
