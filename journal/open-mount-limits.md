@@ -1,13 +1,18 @@
 # Why some bugs of a mount stay open
 
-These are arguments from reading, by a developer (a model). No fix of these was built. [kernel-limits.md](kernel-limits.md) has the proofs for L6, L13, L23, O8 and E29.
+These are arguments from reading, by developers (models), unless a row names a prototype. [kernel-limits.md](kernel-limits.md) has the proofs for L6, L13, L23, O8 and E29.
 
 | Id | Why no request gives the right answer | The alternative, and why it is worse |
 | --- | --- | --- |
 | L16 | The parts of an asynchronous write succeed or fail independently, and the kernel turns a short count into `EIO`. | Without `FUSE_ASYNC_DIO`, a tester measured 2,800 instead of 25,000 small reads a second. Truncating afterwards can delete another client's append. |
 | L50 | A write with `RWF_NOAPPEND` at the cached size sends the same request as an append, and an untraced thread shows no flags. | `EIO` for each contended append on such a mount, which is the common case. |
-| L52, E37 | A reused entry of io_uring shows no flags either. | `EIO` for each ambiguous write into a hole fails programs that write disjoint ranges of a new file. Hiding an extension from readers until the watchers' write calls have ended would fix L52. It needs a change of the shard's leader, and is untried. |
-| L48 | No process is left to fail a write-back. | A third process with a dirty page of a hidden file is untried. It is killed with the others in a cgroup, and its exit waits for a write-back. |
+| L52, E37 | A reused entry of io_uring shows no flags either. | `EIO` for each ambiguous write into a hole fails programs that write disjoint ranges of a new file. It is [now the rule](bugs/ambiguous-append-fills-seen-hole.md) for a descriptor that has shown the flag. Hiding an extension from readers until the watchers' write calls have ended is untried: those calls need the lease of the extending client, whose own readers the shard does not see. |
+| L48 | No process is left to fail a write-back. | A prototype had a third process with a dirty page. All three `syncfs` calls then failed, although it was killed too. But after one write-back only one failed, and its mapping made `umount` give `EBUSY`. So each write would wait for that process. An unanswered write-back might serve before Linux 6.16, but blocks `sync` on later kernels, the only ones at hand. |
+| L43 | No request shows a mount point. `FUSE_NOTIFY_DELETE` reports one only after it has unmounted it. | A node that `FUSE_NOTIFY_PRUNE` leaves could count as one, but so would each working directory, whose old name would then give `EINTR`. [Two other fixes](bugs/rename-unmounts-hidden-file-system.md) were measured. |
+| L107 | `sendfile` reads again after a short part, and `copy_file_range` cuts its length before its first request. Local file systems have both races. | The second read of a `sendfile` looks like that of its next call, for which an old block would be stale. |
+| U16 | The successor of a crash cannot fail a call without reading the kernel's queue, which also has the write-backs of stores. | Waiting without a timeout leaves calls that no signal ends. `-o io_timeout=unlimited` chooses that. |
+| U21 | The request that the crashed process has sent may have been executed, and its outcome ends with the next request of its session. | Logging each name of a stream would take its memory twice. |
+| O3 | Chunks of names have a fixed count, so one new name changes all later chunks. | Boundaries from a hash of the name need a new version of the upgrade's state, and do not bound one large stream. |
 | L11 | `FIONREAD` sends no request. | None. |
 | E68 | overlayfs keeps the entry of the first name, and `ovl_revalidate_real` (6.12) gives `ESTALE` if its lookup fails. That lookup equals one by an application. | Answering it with the inode would show a removed name. |
 | E43 | An untraced `write` that has returned looks like a `splice` between two parts. | Releasing the block when another writer arrives would tear the blocks of a copy. |

@@ -59,6 +59,9 @@ Task<Result<WritePlacement>> AsynchronousAppends::Write::find_placement(Transfer
     DCFS_CO_ASSIGN_OR_RETURN(
         placement_, co_await find_placement_without_append_flag(transfer, std::move(payload), known_size, workers));
     if (placement_ == kUnknown && previous_) DCFS_CO_RETURN_IF_ERROR((co_await previous_->wait()).status);
+    appends_.has_shown_append_flag_ |= placement_ == kAtEnd;
+    // An append must not fill a hole, which a reader may have seen.
+    if (appends_.has_shown_append_flag_) transfer.offset_epoch.reset();
   }
   if (placement_ == kAtOffset) outcome_.set({});
   const bool is_append = placement_ == kAtEnd || placement_ == kUnconfirmedAppend;

@@ -87,6 +87,7 @@ class AsynchronousAppends {
 
   std::multimap<std::pair<uint64_t, uint64_t>, Future<Outcome>> writes_;  // In progress, by thread id and end.
   std::optional<Append> last_append_;
+  bool has_shown_append_flag_ = false;  // A call with RWF_APPEND was recognized.
   // By thread id, until its next request: the end and the outcome of a failed request whose placement was unknown.
   std::map<uint64_t, std::pair<uint64_t, Outcome>> failed_writes_;
   std::optional<Transfer> unfinished_append_;  // The last request of a synchronous append, if its call will continue.

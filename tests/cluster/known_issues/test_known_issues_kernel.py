@@ -16,7 +16,6 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, kill_processes, run_command, wait_until
-from io_uring import Ring
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import (
     BLOCK_SIZE,
@@ -32,6 +31,7 @@ from system_calls import (
     transfer_asynchronously,
     try_lock,
 )
+from test_asynchronous_appends import append_beside_sparse_extension
 from test_cached_sizes import get_cached_size
 from test_mapping_races import requires_x86_64
 from test_nested_mounts import send_detached_tree
@@ -233,29 +233,9 @@ def test_a_mutex_in_a_mapped_file_wakes_a_waiter_on_another_mount(mounts):
 @requires_x86_64
 @mark_known_issue("an ambiguous append fills a hole that a reader has seen", is_race=True)
 def test_an_append_with_a_reused_entry_fills_no_hole_that_was_read(cluster, mounts):
-    first, second, third = (*mounts, cluster.mount())
-    ring, record = Ring(1), bytearray(b"a" * BLOCK_SIZE)
-    with (
-        ThreadPoolExecutor() as pool,
-        open_descriptor(second / "file", os.O_CREAT | os.O_RDWR) as other,
-        open_descriptor(first / "file", os.O_WRONLY) as descriptor,
-    ):
-        ring.submit_write(descriptor, head := bytearray(b"o" * BLOCK_SIZE), 0)  # It waits for the reply to a POLL.
-        assert ring.wait_for_result() == len(head)
-        os.pwrite(other, head, 0)
-        os.fsync(other)
-        with cluster.pause_mount(first):
-            ring.submit_write(descriptor, record, 0, os.RWF_APPEND)
-            ring.erase_entries()
-            time.sleep(0.05)
-            extension = pool.submit(os.pwrite, other, head, 3 * BLOCK_SIZE)
-            time.sleep(0.2)
-            read = pool.submit((third / "file").read_bytes)
-            wait([read], timeout=0.5)
-        extension.result()
-        result, offset = ring.wait_for_result(), os.pread(other, MIB, 0).find(b"a")
+    is_hole_filled = append_beside_sparse_extension(cluster, mounts, first_flags=0)
     with expect_known_failure():
-        assert result < 0 or read.result()[offset : offset + 1] != b"\0"
+        assert not is_hole_filled
 
 
 @requires_root

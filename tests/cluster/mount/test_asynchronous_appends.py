@@ -7,12 +7,19 @@ import os
 import signal
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from harness import MIB, make_data
 from io_uring import Ring
-from system_calls import KERNEL_VERSION, open_descriptor, requires_root, run_in_children, transfer_asynchronously
+from system_calls import (
+    BLOCK_SIZE,
+    KERNEL_VERSION,
+    open_descriptor,
+    requires_root,
+    run_in_children,
+    transfer_asynchronously,
+)
 from test_cached_sizes import RWF_NOAPPEND
 from test_mapping_races import repeat_in_child, requires_x86_64
 
@@ -242,3 +249,34 @@ def test_an_uncontended_large_append_succeeds_although_its_entry_is_reused(clust
                 ring.erase_entries()
             assert ring.wait_for_result() == len(record)
     assert hash((mounts[1] / "log").read_bytes()) == hash(b"a" + bytes(record) * 2)
+
+
+def append_beside_sparse_extension(cluster, mounts, first_flags):
+    """Returns True if an append with a reused entry succeeds where a reader has seen a hole."""
+    first, second, third = (*mounts, cluster.mount())
+    ring, record = Ring(1), bytearray(b"a" * BLOCK_SIZE)
+    with (
+        ThreadPoolExecutor() as pool,
+        open_descriptor(second / "file", os.O_CREAT | os.O_RDWR) as other,
+        open_descriptor(first / "file", os.O_WRONLY) as descriptor,
+    ):
+        # It waits for the reply to a POLL.
+        ring.submit_write(descriptor, head := bytearray(b"o" * BLOCK_SIZE), 0, first_flags)
+        assert ring.wait_for_result() == len(head)
+        os.pwrite(other, head, 0)
+        os.fsync(other)
+        with cluster.pause_mount(first):
+            ring.submit_write(descriptor, record, 0, os.RWF_APPEND)
+            ring.erase_entries()
+            time.sleep(0.05)
+            extension = pool.submit(os.pwrite, other, head, 3 * BLOCK_SIZE)
+            time.sleep(0.2)
+            read = pool.submit((third / "file").read_bytes)
+            wait([read], timeout=0.5)
+        extension.result()
+        result, offset = ring.wait_for_result(), os.pread(other, MIB, 0).find(b"a")
+    return result >= 0 and read.result()[offset : offset + 1] == b"\0"
+
+
+def test_a_descriptor_that_has_appended_fills_no_hole_that_was_read(cluster, mounts):
+    assert not append_beside_sparse_extension(cluster, mounts, first_flags=os.RWF_APPEND)
