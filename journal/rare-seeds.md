@@ -174,9 +174,7 @@ Seed 15 with six servers and "full cluster" exceeded a latency limit on `131d630
 ## Seed 152 before release 0.5.0
 
 At commit fea3bb7d, seed 152 of the default run failed with one violation. Client 2 was isolated from 1007.8 to 1034.8, and the shard rightly revoked its write lease at 1011.8.
-It noticed the loss at 1034.8, and an `fsync` through handle 30 reported it at 1041.0. That looks like [the report of an unseen loss](bugs/checker-refuses-earlier-loss.md), which the checker
-allows only after an `fsync` that has timed out. The operations on that file were not examined, so it is not proven. The checker is unchanged, and E58 stays open.
-Later commits changed the seed's timing, so its pass there proves nothing.
+It noticed the loss at 1034.8, and its first `fsync` of that file reported it at 1041.0. [The checker was wrong](bugs/checker-refuses-earlier-loss.md).
 
 ## Release 0.5.0
 

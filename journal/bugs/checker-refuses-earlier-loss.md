@@ -10,4 +10,9 @@ No later call used that handle. Handle 35 was opened at 1036.84. Its first `fsyn
 **Fix:** It also allows `EIO` from the first `fsync` of a file after one through another handle of the same client has timed out. The proposed rule ignored the successful calls in between, and so would have excused
 one false error at any later time. The reviewer narrowed it.
 
-**Test:** `HistoryCheckerTest.OnlyTheNextSyncMayReportALossThatFollowsATimeout`.
+**Seed 152** at commit fea3bb7d failed under that rule. A third developer (a model) replayed it. The `close` of handle 3 timed out at 1027.6, and its writes were lost at 1034.8.
+Three `O_SYNC` writes and two closes of later handles succeeded, and then the first `fsync` reported the loss, as promised. The history called all of these a sync, so the checker
+took that `fsync` for the sixth. The simulation now marks closes and synchronous writes. They no longer count as the first `fsync`, and may no longer report such a loss themselves.
+With that change, the seed passes with the same trace hash. `dcfs bench faults` does not mark them.
+
+**Test:** `HistoryCheckerTest.OnlyTheNextSyncMayReportALossThatFollowsATimeout`, `HistoryCheckerTest.ACloseNeitherReportsNorHidesALossThatFollowsATimeout`.

@@ -166,7 +166,11 @@ Task<bool> RecordingClient::write(OpenedFile file, uint64_t offset, uint64_t len
   const bool has_short_count = reply.offset.get_code() == ErrorCode::kNoSpace && reply.length > 0;
   if (has_short_count) operation.length = reply.length;
   if (!recorder_.end_operation(operation, has_short_count ? Status() : reply.offset.get_status())) co_return false;
-  if (file.flags.is_synchronous) recorder_.end_operation(begin_file_operation(OperationType::kSync, file), {});
+  if (file.flags.is_synchronous) {
+    Operation& implicit_sync = begin_file_operation(OperationType::kSync, file);
+    implicit_sync.is_implicit_sync = true;
+    recorder_.end_operation(implicit_sync, {});
+  }
   co_return operation.length == length;
 }
 
@@ -215,6 +219,7 @@ Task<bool> RecordingClient::sync(OpenedFile file) {
 
 Task<bool> RecordingClient::close(OpenedFile file) {
   Operation& operation = begin_file_operation(OperationType::kSync, file);
+  operation.is_implicit_sync = true;
   co_return recorder_.end_operation(operation, co_await client_.split_io_tracker->close(file.handle));
 }
 

@@ -284,6 +284,17 @@ TEST_F(HistoryCheckerTest, OnlyTheNextSyncMayReportALossThatFollowsATimeout) {
   expect_violation("an operation failed");
 }
 
+TEST_F(HistoryCheckerTest, ACloseNeitherReportsNorHidesALossThatFollowsATimeout) {
+  history.outages.push_back({.client = 1, .end_time = TimePoint(30s), .may_fail_operations = true});
+  add(1, 0, 25'000, {.type = kSync, .error = EIO});
+  add(1, 39'000, 39'001, {.type = kSync, .is_implicit_sync = true}).handle = 2;
+  Operation& report = add(1, 40'000, 40'001, {.type = kSync, .error = EIO});
+  report.handle = 3;
+  expect_clean();
+  report.is_implicit_sync = true;
+  expect_violation("an operation failed");
+}
+
 TEST_F(HistoryCheckerTest, AFullClusterMayRefuseAWriteButNotASync) {
   history.outages.push_back({.end_time = TimePoint(1s), .may_refuse_writes = true});
   add(1, 0, 1, {.type = kWrite, .error = ENOSPC, .write_id = 1, .length = kBlockSize});

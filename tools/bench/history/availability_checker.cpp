@@ -53,14 +53,14 @@ std::map<std::pair<ClientId, uint64_t>, TimePoint> find_open_times(const History
   return times;
 }
 
-// Whether `operation` is the first sync of its file after one through another handle has timed out. The writes were
+// Whether `operation` is the first fsync of its file after a sync through another handle has timed out. The writes were
 // then lost after that call, and no call has reported it. The earlier failure is checked by itself.
 bool may_report_earlier_loss(const History& history, const Operation& operation) {
-  if (operation.type != OperationType::kSync || operation.error != EIO) return false;
+  if (operation.type != OperationType::kSync || operation.is_implicit_sync || operation.error != EIO) return false;
   const Operation* previous = nullptr;
   for (const Operation& other : history.operations) {
     if (other.type != OperationType::kSync || other.client != operation.client || other.inode != operation.inode ||
-        other.end_time >= operation.end_time) {
+        other.end_time >= operation.end_time || (other.is_implicit_sync && other.has_succeeded())) {
       continue;
     }
     if (previous == nullptr || other.end_time > previous->end_time) previous = &other;

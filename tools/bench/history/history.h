@@ -87,6 +87,8 @@ struct Operation {
   uint64_t size = 0;
   std::vector<DataRun> runs;
   bool is_file_complete = false;  // For a read: the last writer had closed the file, so it needs no recall.
+  // For a sync: it is part of a close or of a synchronous write, so it reports no loss from before its handle's open.
+  bool is_implicit_sync = false;
 
   EntryName entry;
   EntryName target;
