@@ -602,6 +602,20 @@ Task<Result<struct statvfs>> FileSystem::get_statistics(InodeId inode) {
   co_return statistics;
 }
 
+Task<Result<uint64_t>> FileSystem::get_free_quota(InodeId inode) {
+  const TimePoint start_time = get_time();
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await get_attributes(inode, RemoteWrites::kIgnored));
+  if (attributes.volume_id() == 0) co_return UINT64_MAX;
+  const DriveMonitor& monitor = *components_->stripe_reader.get_monitor();
+  while (true) {
+    auto free_bytes = co_await query_free_quota(components_->cluster, attributes.volume_id(), get_owner_shard(inode));
+    if (free_bytes.get_code() != ErrorCode::kTimeout ||
+        get_time() >= monitor.get_deadline(start_time, client::kOperationTimeout + monitor.get_timeout_extension())) {
+      co_return free_bytes;
+    }
+  }
+}
+
 Task<Result<std::vector<proto::Extent>>> FileSystem::list_extents(InodeId inode) {
   return components_->metadata.list_extents(inode);
 }

@@ -220,6 +220,9 @@ class FileSystem {
   Task<Result<proto::GetCapacity::Response>> get_capacity();
   // Returns the figures of statvfs() for `inode`. In a volume, they show its limits and its usage.
   Task<Result<struct statvfs>> get_statistics(InodeId inode);
+  // Returns the rest of the byte limit of the volume of `inode`, or UINT64_MAX. In an outage of the root's shard, that
+  // is the rest of the share of the inode's shard, which enforces the limit then.
+  Task<Result<uint64_t>> get_free_quota(InodeId inode);
   // Returns all committed extents of a file, in ascending order.
   Task<Result<std::vector<proto::Extent>>> list_extents(InodeId inode);
   // Returns a report with the operations and losses since the previous call.

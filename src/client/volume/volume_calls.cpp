@@ -77,6 +77,28 @@ Task<Status> delete_volume(ClusterClient& cluster, std::string name) {
   co_return make_error(ErrorCode::kDirectoryNotEmpty, "volume {} is not empty: delete its files first", name);
 }
 
+Task<Result<uint64_t>> query_free_quota(ClusterClient& cluster, VolumeId volume_id, ShardId shard) {
+  proto::ListVolumes::Request request;
+  request.set_with_usage(true);
+  request.set_volume_id(volume_id);
+  const auto response = co_await call_shard_leader<proto::ListVolumes>(
+      cluster, kRootShard, request, shard == kRootShard ? timeouts::kNoProgressTimeout : timeouts::kPeerCallTimeout);
+  if (response.is_ok()) {
+    const uint64_t limit = response->volumes().empty() ? 0 : response->volumes(0).record().settings().byte_limit();
+    if (limit == 0) co_return UINT64_MAX;
+    const proto::Usage& usage = response->volumes(0).usage();
+    co_return limit - std::min<uint64_t>(limit, usage.file_bytes() + usage.unlinked_bytes());
+  }
+  if (response.get_code() != ErrorCode::kTimeout || shard == kRootShard) co_return response.get_status();
+  proto::GetShardUsage::Request share_request;
+  share_request.set_volume_id(volume_id);
+  share_request.set_asks_for_free_bytes(true);
+  const auto share =
+      co_await call_shard_leader<proto::GetShardUsage>(cluster, shard, share_request, timeouts::kPeerCallTimeout);
+  if (share.is_ok() && share->has_free_bytes()) co_return share->free_bytes();
+  co_return response.get_status();
+}
+
 void apply_volume_limits(const proto::ListVolumes::Volume& volume, struct statvfs& statistics) {
   const proto::Usage& usage = volume.usage();
   const uint64_t block_limit = divide_round_up(volume.record().settings().byte_limit(), statistics.f_frsize);

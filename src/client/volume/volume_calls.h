@@ -14,6 +14,10 @@ Task<Result<proto::ListVolumes::Response>> list_volumes(ClusterClient& cluster, 
 // Accepts NAME and /NAME. "/" stands for the files outside volumes, and gives 0.
 Task<Result<VolumeId>> find_volume(ClusterClient& cluster, std::string name);
 
+// Returns the rest of the byte limit of a volume, or UINT64_MAX. If the root's shard does not answer, it returns the
+// rest of the share of `shard`.
+Task<Result<uint64_t>> query_free_quota(ClusterClient& cluster, VolumeId volume_id, ShardId shard);
+
 // These three require the administrator role.
 Task<Status> create_volume(ClusterClient& cluster, std::string name, proto::VolumeSettings settings,
                            proto::Ownership root);

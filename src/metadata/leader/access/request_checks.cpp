@@ -158,7 +158,8 @@ Task<Status> TeamAccess::check_request(proto::SetLock::Request& request) {
 Task<Status> TeamAccess::check_request(proto::ListVolumes::Request& /*request*/) { co_return Status(); }
 
 Task<Status> TeamAccess::check_request(proto::GetShardUsage::Request& request) {
-  co_return check_grant(credential_, request.is_by_user() ? request.volume_id() : 0, /*is_write=*/false);
+  const bool is_for_one_volume = request.is_by_user() || request.asks_for_free_bytes();
+  co_return check_grant(credential_, is_for_one_volume ? request.volume_id() : 0, /*is_write=*/false);
 }
 
 Task<Status> TeamAccess::check_request(proto::SummarizeTrees::Request& request) {

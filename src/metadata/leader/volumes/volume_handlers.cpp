@@ -149,7 +149,8 @@ Response<proto::ListVolumes> handle_request(Leadership& leadership, const proto:
 Response<proto::GetShardUsage> handle_request(Leadership& leadership, const proto::GetShardUsage::Request& request) {
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   // The periodic polls of all volumes must not depend on other shards.
-  if (request.volume_id() != 0) DCFS_CO_RETURN_IF_ERROR(co_await finish_decided_transactions(leadership));
+  if (request.volume_id() != 0 && !request.asks_for_free_bytes())
+    DCFS_CO_RETURN_IF_ERROR(co_await finish_decided_transactions(leadership));
   co_return leadership.volumes.describe_usage(request);
 }
 

@@ -12,6 +12,10 @@ void VolumeTable::set_usage(UsageKey key, const proto::Usage& usage) {
 
 proto::GetShardUsage::Response VolumeTable::describe_usage(const proto::GetShardUsage::Request& request) const {
   proto::GetShardUsage::Response response;
+  if (request.asks_for_free_bytes()) {
+    if (shares) response.set_free_bytes(get_free_bytes(request.volume_id()));
+    return response;
+  }
   if (!request.is_by_user()) {
     for (const auto& [volume_id, total] : totals_) *response.add_usages() = make_user_usage({volume_id, 0}, total);
     return response;
@@ -23,10 +27,14 @@ proto::GetShardUsage::Response VolumeTable::describe_usage(const proto::GetShard
   return response;
 }
 
-bool VolumeTable::has_reached_byte_limit(VolumeId volume_id) const {
+bool VolumeTable::has_reached_byte_limit(VolumeId volume_id) const { return get_free_bytes(volume_id) == 0; }
+
+uint64_t VolumeTable::get_free_bytes(VolumeId volume_id) const {
   const proto::SetQuotaShares::Share& share = get_share(volume_id);
+  if (!share.has_max_bytes()) return UINT64_MAX;
   const proto::Usage& total = get_total(volume_id);
-  return share.has_max_bytes() && total.file_bytes() + total.unlinked_bytes() >= share.max_bytes();
+  const int64_t used_bytes = total.file_bytes() + total.unlinked_bytes();
+  return used_bytes < share.max_bytes() ? share.max_bytes() - used_bytes : 0;
 }
 
 bool VolumeTable::has_reached_inode_limit(VolumeId volume_id) const {

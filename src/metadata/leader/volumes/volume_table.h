@@ -24,6 +24,7 @@ class VolumeTable {
   TrashTable trash{records};                        // Only on the root's shard.
 
  private:
+  uint64_t get_free_bytes(VolumeId volume_id) const;
   const proto::Usage& get_total(VolumeId volume_id) const;
   const proto::SetQuotaShares::Share& get_share(VolumeId volume_id) const;
 

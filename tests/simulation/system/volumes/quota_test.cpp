@@ -1,3 +1,4 @@
+#include "fuse/operations/allocation_check.h"
 #include "simulation/system/support/volume_fixture.h"
 
 namespace dcfs {
@@ -79,6 +80,47 @@ TEST_F(QuotaTest, TheInodeLimitAppliesAtOnceAfterAChangeAndARestart) {
   EXPECT_EQ(create_inode(parent, "new").get_code(), ErrorCode::kQuotaExceeded);
   ASSERT_TRUE(administer(change_volume, "team", make_limits(0, 0)).is_ok());
   EXPECT_TRUE(create_inode(parent, "new").is_ok());
+}
+
+TEST_F(QuotaTest, AnAllocationCountsOnlyTheDataInItsRange) {
+  const VolumeId volume = add_volume("team", make_limits(kMiB));
+  const CreatedFile file = writer.create("file", kWritable, volume);
+  const auto allocate = [&](uint64_t offset, uint64_t length) {
+    const InodeId inode = file.attributes.inode_id();
+    return writer.run([&](FileSystem& files) { return fuse::check_allocation(files, inode, offset, length); });
+  };
+  ASSERT_TRUE(writer.write(file.handle, 2 * kMiB, make_test_string(768 * kKiB, 1)).is_ok());
+  EXPECT_TRUE(allocate(kMiB + 768 * kKiB, kMiB).is_ok());
+  ASSERT_TRUE(writer.sync(file.handle).is_ok());
+  EXPECT_TRUE(allocate(kMiB + 768 * kKiB, kMiB).is_ok());
+  EXPECT_TRUE(allocate(0, 256 * kKiB).is_ok());
+  EXPECT_EQ(allocate(0, 512 * kKiB).get_code(), ErrorCode::kQuotaExceeded);
+  EXPECT_EQ(allocate(kMiB + 512 * kKiB, kMiB).get_code(), ErrorCode::kQuotaExceeded);
+}
+
+class QuotaOutageTest : public testing::Test, public VolumeFixture {
+ protected:
+  QuotaOutageTest() : VolumeFixture(make_deployment_options(/*seed=*/1, /*server_count=*/18)) {}
+};
+
+TEST_F(QuotaOutageTest, AnAllocationOnAnotherShardDoesNotNeedTheRootsShard) {
+  add_volume("team", make_limits(kMiB));
+  const InodeId parent = resolve_path(make_directory_on("/team", 1));
+  const CreatedFile file = writer.create("file", kWritable, parent);
+  ASSERT_TRUE(writer.write(file.handle, 0, make_test_string(512 * kKiB, 1)).is_ok());
+  ASSERT_TRUE(writer.sync(file.handle).is_ok());
+  std::vector<ServerId> servers = list_voters(get_raft_group_of_shard(kRootShard));
+  for (const RaftGroupId raft_group : {kManagerRaftGroup, get_raft_group_of_shard(1)}) {
+    for (const ServerId server : list_voters(raft_group)) std::erase(servers, server);
+  }
+  ASSERT_GE(servers.size(), 3);
+  crash_servers(servers);
+  const auto allocate = [&](uint64_t length) {
+    const InodeId inode = file.attributes.inode_id();
+    return writer.run([&](FileSystem& files) { return fuse::check_allocation(files, inode, 0, length); });
+  };
+  EXPECT_EQ(allocate(kMiB).get_message(), "");
+  EXPECT_EQ(allocate(2 * kMiB).get_code(), ErrorCode::kQuotaExceeded);
 }
 
 }  // namespace
