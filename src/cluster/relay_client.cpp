@@ -68,6 +68,9 @@ class RelayClient::PendingCall {
   Task<> monitor_routes() {
     while (true) {
       const Address route = client_.get_route();
+      // A leader announces recalls only to the relay of the session's renewals.
+      if (call_.is_long_poll && !client_.has_many_clients_)
+        co_return outcome_.set(Status(ErrorCode::kUnreachable, "the client has stopped using a relay"));
       if (!running_routes_.contains(route)) {
         if (call_.is_long_poll) co_return outcome_.set(Status(ErrorCode::kUnreachable, "the relay was replaced"));
         if (may_start_attempt()) start_attempt(route);
@@ -209,7 +212,8 @@ Address RelayClient::get_route() const {
 
 void RelayClient::observe_map_server(const Address& address, uint64_t estimated_client_count) {
   const uint64_t threshold = map_.get_settings().relay_threshold / (has_many_clients_ ? 2 : 1);
-  has_many_clients_ = estimated_client_count >= threshold && map_.has_feature(features::kRelays);
+  const bool has_many_clients = estimated_client_count >= threshold && map_.has_feature(features::kRelays);
+  if (std::exchange(has_many_clients_, has_many_clients) && !has_many_clients) route_changed_.notify_all();
   if (std::exchange(map_server_, address) != address && relay_ != address) select_relay(address);
 }
 

@@ -82,6 +82,24 @@ TEST_F(RelayTest, ARecallDoesNotWaitForARenewal) {
   }
 }
 
+TEST_F(RelayTest, ARecallDoesNotWaitForARenewalAfterTheClientHasLeftItsRelay) {
+  proto::SetSetting::Request request;
+  request.set_key("metadata.relay_threshold");
+  request.set_value("1000");
+  SimulatedClient& administrator = cluster_.get_administrator();
+  ASSERT_TRUE(
+      cluster_
+          .run(administrator,
+               [&] { return administrator.cluster->call_leader<proto::SetSetting>(kManagerRaftGroup, request, 5s); })
+          .is_ok());
+  for (int count = 100; count < 110; ++count) {
+    read_file();
+    simulator_.run_for(1100ms);
+    read_file();
+    EXPECT_LT(measure_write(std::to_string(count)), 50ms);
+  }
+}
+
 TEST_F(RelayTest, ALockOutlastsACrashOfTheRelay) {
   expect_lock_outlasts([&](SimulatedServer& relay) { cluster_.crash_server(relay.record.id()); });
 }
