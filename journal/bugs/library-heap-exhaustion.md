@@ -11,11 +11,22 @@
 It first gave up after 25 s in any case. It now waits without a limit while no call is in progress. The client tester (a model) saw from reading that
 the buffer pool threw without calling the handler, which it now does: `BufferPoolTest.AFailedAllocationCallsTheNewHandlerWithoutTheLock`.
 
-**Open:** If a call is in progress for 25 s of that time it still aborts, because the thread that could free memory may be that caller. Catching the exception
+It still aborted after 25 s of a call (E36), because the thread that could free memory may be that caller. Release 0.5.2 narrows that:
+
+- A call in progress gets memory from a reserve of 32 untouched mappings of 1 MiB, which are unmapped one by one and mapped again after the call. So a single thread can close its files and exit.
+- The calling thread uses the reserve where it cannot return `ENOMEM`: in `close`, `fork`, `exit` and the destructors. Those had aborted at once, or left a lock behind.
+- The 25 s count only while no thread of the application uses the processor.
+- The first test of that found further immediate aborts: the mapping of the zero buffer, and allocations of OpenSSL and libgcrypt for a new connection. They now call the new-handler.
+  From reading: a certificate whose verification lacked memory counted as a refused credential, and `dcfs_submit_reads` could return `ENOMEM` for reads that it had queued.
+
+It costs 32 MiB of address space for each process. With two copies of the library, the handler of the later one waits for both, without the other's reserve.
+
+**Open (E36):** A call that needs more than the reserve, or whose reserve another thread has taken, aborts an idle process after 25 s. Catching the exception
 in the loop would continue with half-updated state, and could commit wrong data. Stopping the loop for good and returning `ENOMEM` was designed but not built: the
 loop allocates under mutexes that callers need, such as a read queue's, so the abort would become a hang. An application that sets its own new-handler later replaces this one.
 
-Nothing further was built. Waiting without a limit would pass the open test, whose memory is freed by another thread, but would hang a single-threaded job for good.
+Waiting without a limit would pass the open test, but would hang a job whose threads all wait for the call.
 
-**Tests:** `test_a_client_survives_an_exhausted_heap`, `test_a_client_survives_a_heap_that_stays_exhausted`. The open case:
-`test_a_client_survives_a_heap_that_stays_exhausted_during_a_call`.
+**Tests:** `test_a_client_survives_an_exhausted_heap`, `test_a_client_survives_a_heap_that_stays_exhausted` and its variant `_during_a_call`,
+`test_a_single_thread_can_close_fork_and_exit_with_an_exhausted_heap`, `test_a_client_survives_a_failed_allocation_in_openssl`. The open case:
+`test_a_client_survives_an_exhausted_heap_during_a_call_of_an_idle_process`.

@@ -147,6 +147,7 @@ Task<Status> ClientRuntime::stop_file_system() {
   if (!file_system_ || is_disconnected_) co_return {};
   const Status status = co_await file_system_->disconnect();
   is_disconnected_ = true;
+  if (transfer_threads_) transfer_threads_->set_may_grow(false);  // An exiting thread calls list_executors().
   co_await reporter_->finish();
   co_return status.add_context("cannot disconnect cleanly, and any uncommitted writes are lost");
 }

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cstdlib>
 
+#include "common/allocation.h"
 #include "common/buffer_pool.h"
 #include "common/units.h"
 
@@ -51,8 +52,11 @@ std::shared_ptr<uint8_t> allocate_aligned(size_t size) {
 }
 
 Buffer map_zero_buffer() {
-  void* mapping = mmap(nullptr, kZeroBufferSize, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  DCFS_CHECK(mapping != MAP_FAILED);
+  void* mapping = nullptr;
+  DCFS_CHECK(retry_allocation([&] {
+    mapping = mmap(nullptr, kZeroBufferSize, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    return mapping != MAP_FAILED;
+  }));
   // The pointer owns nothing, so slices need no reference count.
   return {std::shared_ptr<uint8_t>(std::shared_ptr<void>(), static_cast<uint8_t*>(mapping)), kZeroBufferSize};
 }

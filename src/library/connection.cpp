@@ -74,6 +74,7 @@ ProcessState& get_process_state() {
 // A lock that another thread holds at the fork would stay locked in the child, and hang a new client there.
 void prepare_fork() {
   const BlockingCall call;
+  const ReserveScope reserve;
   ProcessState& state = get_process_state();
   state.mutex.lock();
   if (state.is_exiting) return;
@@ -84,6 +85,7 @@ void prepare_fork() {
 
 void resume_after_fork() {
   const BlockingCall call;
+  const ReserveScope reserve;
   ProcessState& state = get_process_state();
   if (!state.is_exiting) {
     state.pause.reset();
@@ -196,6 +198,7 @@ Result<std::shared_ptr<Connection>> Connection::create(const std::filesystem::pa
 
 void Connection::destroy(Connection* connection) {
   if (!connection->check_usable().is_ok()) return;
+  const ReserveScope reserve;
   // Without the mutex, because it takes seconds in an outage.
   const Status status = connection->run_call([&] { return connection->runtime_->stop_file_system(); });
   ProcessState& state = get_process_state();
@@ -210,6 +213,7 @@ void Connection::destroy(Connection* connection) {
 // Leaves the loops paused, because the libraries that they use are about to be torn down.
 void Connection::disconnect_all() {
   const BlockingCall call;
+  const ReserveScope reserve;
   ProcessState& state = get_process_state();
   const std::lock_guard lock(state.mutex);
   if (state.is_exiting) return;
@@ -259,6 +263,7 @@ void Connection::remove_shutdown_handler(const void* owner) {
 }
 
 void Connection::post_reliably(const std::function<void()>& function) {
+  const ReserveScope reserve;
   while (true) {
     try {
       return post(function);

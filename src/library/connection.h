@@ -32,6 +32,8 @@ class Connection {
 
   // Runs `function` on the loop, unless disconnect_all() comes first.
   void post(std::function<void()> function);
+  // Like post(), but waits for memory instead of throwing.
+  void post_reliably(const std::function<void()>& function);
   // disconnect_all() runs `handler` on the loop, to cancel the tasks of `owner`. It runs at once if that has happened.
   void add_shutdown_handler(const void* owner, std::function<void()> handler);
   // Waits if the handler is about to run.
@@ -69,8 +71,6 @@ class Connection {
   }
   // Returns false if disconnect_all() has cancelled `task`.
   bool try_complete_task(Task<> task, WritePayload* payload);
-  // Like post(), but waits for memory instead of throwing.
-  void post_reliably(const std::function<void()>& function);
   void cancel_calls();
 
   const uint64_t process_generation_;

@@ -1,5 +1,7 @@
 #include "library/read_queue.h"
 
+#include "library/heap_exhaustion.h"
+
 namespace dcfs::library {
 namespace {
 
@@ -21,6 +23,7 @@ ReadQueue::ReadQueue(std::shared_ptr<Connection> connection, size_t depth)
 
 // The loop cancels the reads after it has run the functions that submit() has posted, or else in fail_reads().
 ReadQueue::~ReadQueue() {
+  const ReserveScope reserve;
   std::ignore = connection_->run_task([this](FileSystem&) -> Task<Status> {
     tasks_.cancel();
     co_return {};
@@ -40,7 +43,8 @@ Status ReadQueue::submit(std::vector<Read> reads) {
     }
     waiting_.insert(waiting_.end(), reads.begin(), reads.end());
   }
-  connection_->post([this, count = reads.size()] {
+  // After an error, the caller would reuse the buffers of these reads.
+  connection_->post_reliably([this, count = reads.size()] {
     const size_t target_count = std::min(reader_count_ + count, kMaxRunningReadCount);
     for (; reader_count_ < target_count; ++reader_count_) tasks_.spawn(run_reads());
   });

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/allocation.h"
 #include "common/check.h"
 #include "runtime/rpc/openssl.h"
 
@@ -42,7 +43,7 @@ bool RecordCipher::is_available() {
 RecordCipher::RecordCipher(const Secret& secret, uint64_t bytes_per_key)
     : bytes_per_key_(bytes_per_key), secret_(secret) {
   DCFS_CHECK(is_available());
-  check_gcrypt(open_cipher(handle_));
+  DCFS_CHECK(retry_allocation([this] { return open_cipher(handle_) == 0; }));
   derive_key();
   set_nonce();
 }

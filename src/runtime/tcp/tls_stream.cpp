@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "common/allocation.h"
+
 namespace dcfs::tcp {
 namespace {
 
@@ -43,11 +45,12 @@ SSL_SESSION* create_ticket_session(SSL* session, const SessionTicket& ticket) {
 }  // namespace
 
 TlsStream::TlsStream(std::unique_ptr<Socket> socket, const Credential& credential, Side side, uint64_t records_per_key)
-    : socket_(std::move(socket)),
-      session_(SSL_new(credential.get_tls_context())),
-      ticket_issuer_(credential.get_ticket_issuer()),
-      records_per_key_(records_per_key) {
-  DCFS_CHECK(session_ && SSL_set_fd(session_.get(), socket_->get_descriptor()) == 1);
+    : socket_(std::move(socket)), ticket_issuer_(credential.get_ticket_issuer()), records_per_key_(records_per_key) {
+  DCFS_CHECK(retry_allocation([&] {
+    session_.reset(SSL_new(credential.get_tls_context()));
+    return session_ && SSL_set_fd(session_.get(), socket_->get_descriptor()) == 1 &&
+           SSL_set_app_data(session_.get(), this) == 1;
+  }));
   if (side == Side::kConnecting) {
     SSL_set_connect_state(session_.get());
   } else {
@@ -57,7 +60,6 @@ TlsStream::TlsStream(std::unique_ptr<Socket> socket, const Credential& credentia
     DCFS_CHECK(SSL_set_session_id_context(session_.get(), &kContext, sizeof(kContext)) == 1);
     if (ticket_issuer_ != nullptr) SSL_set_psk_find_session_callback(session_.get(), find_accepted_session);
   }
-  DCFS_CHECK(SSL_set_app_data(session_.get(), this) == 1);
 }
 
 void TlsStream::offer_ticket(const SessionTicket& ticket) {
@@ -85,6 +87,7 @@ int TlsStream::find_accepted_session(SSL* session, const uint8_t* name, size_t n
 template <typename Operation>
 Result<TlsStream::Progress> TlsStream::try_operation(Operation operation) {
   ERR_clear_error();
+  errno = 0;
   const int result = operation();
   if (result == 1) return Progress::kComplete;
   const int error_number = errno;
@@ -98,7 +101,10 @@ Result<TlsStream::Progress> TlsStream::try_operation(Operation operation) {
     case SSL_ERROR_SYSCALL:
       return make_connection_error(error_number, "TLS");
     default:
-      return take_protocol_error();
+      if (error_number != ENOMEM) return take_protocol_error();
+      // The verification of a certificate may have failed for that reason, which says nothing about the credential.
+      try_call_new_handler();
+      return make_connection_error(error_number, "TLS");
   }
 }
 
@@ -159,8 +165,10 @@ Task<Result<PeerIdentity>> TlsStream::run_handshake(HandshakeScheduler& schedule
 RecordSecrets TlsStream::export_record_secrets() const {
   const auto export_secret = [this](bool is_from_listener, RecordCipher::Secret& secret) {
     const std::string_view label = is_from_listener ? "EXPORTER-dcfs-listener-records" : "EXPORTER-dcfs-caller-records";
-    DCFS_CHECK(SSL_export_keying_material(session_.get(), secret.data(), secret.size(), label.data(), label.size(),
-                                          nullptr, 0, 0) == 1);
+    DCFS_CHECK(retry_allocation([&] {
+      return SSL_export_keying_material(session_.get(), secret.data(), secret.size(), label.data(), label.size(),
+                                        nullptr, 0, 0) == 1;
+    }));
   };
   const bool is_listener = SSL_is_server(session_.get()) == 1;
   RecordSecrets secrets;

@@ -6,9 +6,9 @@ from known_issue import expect_known_failure, mark_known_issue
 from test_library_resources import exhaust_heap
 
 
-@mark_known_issue("a heap that stays exhausted for 25 s during a call aborts the process", is_race=True)
-def test_a_client_survives_a_heap_that_stays_exhausted_during_a_call(cluster, tmp_path):
-    result = exhaust_heap(cluster, tmp_path, duration_seconds=30, has_waiting_call=True, check=False)
+@mark_known_issue("a call that lacks memory beyond the reserve aborts a process that is idle for 25 s", is_race=True)
+def test_a_client_survives_an_exhausted_heap_during_a_call_of_an_idle_process(cluster, tmp_path):
+    result = exhaust_heap(cluster, tmp_path, duration_seconds=2, has_waiting_call=True, sleep_seconds=28, check=False)
     with expect_known_failure():
         assert result.returncode != -signal.SIGABRT
     assert result.returncode == 0, result.stderr

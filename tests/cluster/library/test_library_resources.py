@@ -136,7 +136,7 @@ def test_a_queue_of_the_maximum_depth_completes_every_read(cluster, client):
     )
 
 
-def exhaust_heap(cluster, tmp_path, duration_seconds, has_waiting_call=False, check=True):
+def exhaust_heap(cluster, tmp_path, duration_seconds, has_waiting_call=False, sleep_seconds=0, check=True):
     source = r"""
 #include <fcntl.h>
 #include <malloc.h>
@@ -168,6 +168,7 @@ int main(int, char** arguments) {
       while (void* volatile block = std::malloc(size)) static_cast<void>(block);
     }
   }
+  sleep(std::atoi(arguments[4]));
   limit.rlim_cur = RLIM_INFINITY;
   setrlimit(RLIMIT_DATA, &limit);
   client.stat("/");
@@ -178,6 +179,7 @@ int main(int, char** arguments) {
         cluster.config,
         str(duration_seconds),
         str(int(has_waiting_call)),
+        str(sleep_seconds),
         check=check,
         timeout=120,
     )
@@ -189,6 +191,89 @@ def test_a_client_survives_an_exhausted_heap(cluster, tmp_path):
 
 def test_a_client_survives_a_heap_that_stays_exhausted(cluster, tmp_path):
     exhaust_heap(cluster, tmp_path, duration_seconds=30)
+
+
+def test_a_client_survives_a_heap_that_stays_exhausted_during_a_call(cluster, tmp_path):
+    exhaust_heap(cluster, tmp_path, duration_seconds=30, has_waiting_call=True)
+
+
+SINGLE_THREAD_PROGRAM = r"""
+#include <fcntl.h>
+#include <malloc.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <fstream>
+
+#include "dcfs/dcfs.h"
+
+void exhaust_heap() {
+  for (size_t size = 1024; size > 0; size -= 8) {
+    while (void* volatile block = std::malloc(size)) static_cast<void>(block);
+  }
+}
+
+int main(int, char** arguments) {
+  mallopt(M_ARENA_MAX, 1);
+  dcfs_client* client = nullptr;
+  dcfs_read_queue* queue = nullptr;
+  dcfs_file* files[2];
+  if (dcfs_connect(arguments[1], &client) != 0 || dcfs_create_read_queue(client, 1, &queue) != 0) return 1;
+  for (const int index : {0, 1}) {
+    dcfs_open(client, index == 0 ? "/closed" : "/open", O_CREAT | O_WRONLY, 0644, &files[index]);
+    if (dcfs_write(files[index], "data", 4) != 4) return 2;
+  }
+  size_t page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count;
+  const rlimit limit{page_count * getpagesize(), RLIM_INFINITY};
+  setrlimit(RLIMIT_AS, &limit);
+  exhaust_heap();
+  if (dcfs_close(files[0]) != 0) return 3;
+  exhaust_heap();
+  if (dcfs_destroy_read_queue(queue) != 0) return 4;
+  exhaust_heap();
+  if (fork() == 0) _exit(0);
+  wait(nullptr);
+  exhaust_heap();
+}
+"""
+
+
+def test_a_single_thread_can_close_fork_and_exit_with_an_exhausted_heap(cluster, client, tmp_path):
+    run_command(compile_program(SINGLE_THREAD_PROGRAM, tmp_path), cluster.config, timeout=60)
+    assert read_file(client, "/closed") == read_file(client, "/open") == b"data"
+
+
+def test_a_client_survives_a_failed_allocation_in_openssl(cluster, tmp_path):
+    source = r"""
+#include <openssl/crypto.h>
+
+#include <atomic>
+#include <cerrno>
+#include <cstdlib>
+
+#include "dcfs/dcfs.hpp"
+
+std::atomic<int> remaining_count = -1;
+
+void* allocate(size_t size, const char*, int) {
+  if (remaining_count-- != 0) return std::malloc(size);
+  errno = ENOMEM;
+  return nullptr;
+}
+
+int main(int, char** arguments) {
+  if (CRYPTO_set_mem_functions(allocate, nullptr, nullptr) != 1) return 1;
+  const dcfs::Client client(arguments[1]);
+  remaining_count = std::atoi(arguments[2]);
+  return dcfs_write_file(client.get(), "/file", "data", 4, 0, 0644) != 0 || remaining_count >= 0;
+}
+"""
+    program = compile_program(source, tmp_path, "-lcrypto")
+    for allocation_index in range(4):
+        run_command(program, cluster.config, allocation_index, timeout=60)
 
 
 def test_a_slow_fork_keeps_the_locks_of_the_parent(cluster):
