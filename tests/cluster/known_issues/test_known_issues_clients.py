@@ -4,6 +4,7 @@ import contextlib
 import errno
 import mmap
 import os
+import sqlite3
 import subprocess
 import sys
 import time
@@ -12,8 +13,9 @@ import pytest
 from harness import Cluster
 from known_issue import expect_known_failure, mark_known_issue
 from networked_cluster import NetworkedCluster, configure_network
-from test_lock_loss import get_errno
+from test_lock_loss import get_errno, take_lock_during_pause
 from test_mount_restart import crash_and_restart
+from test_multi_host import run_ranks
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -33,6 +35,41 @@ def test_a_writer_without_drives_delays_others_like_one_that_is_cut_off(prepare_
         os.close(descriptor)
     with expect_known_failure():
         assert duration < 10
+
+
+@mark_known_issue("a lost lock fails all descriptors of its file on the mount")
+def test_a_lost_lock_fails_no_read_of_a_process_that_never_held_it(cluster, mounts):
+    paused_mount, mount = mounts
+    (mount / "lock").write_bytes(b"data")
+    command = ["flock", paused_mount / "lock", "bash", "-c", "echo; read"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        with (
+            open(paused_mount / "lock", "rb", buffering=0) as file,
+            take_lock_during_pause(cluster, paused_mount, mount / "lock"),
+            expect_known_failure(errno.EIO),
+        ):
+            assert file.read() == b"data"
+
+
+@mark_known_issue("each access to the shared index takes its page from another mount", is_race=True)
+def test_three_mounts_commit_25_transactions_a_second_in_wal_mode(cluster):
+    def measure_rate(rank, mount, wait_for_ranks):
+        wait_for_ranks()
+        start_time, count = time.monotonic(), 0
+        with contextlib.closing(sqlite3.connect(mount / "database", timeout=100, isolation_level=None)) as database:
+            while time.monotonic() < start_time + 3:
+                database.execute("INSERT INTO entries VALUES (randomblob(3000))")
+                database.execute("SELECT count(*) FROM entries").fetchall()
+                count += 1
+        return count / (time.monotonic() - start_time)
+
+    mounts = [cluster.mount() for _ in range(3)]
+    with contextlib.closing(sqlite3.connect(mounts[0] / "database", isolation_level=None)) as database:
+        database.executescript("PRAGMA journal_mode=WAL; CREATE TABLE entries (value)")
+    rate = sum(run_ranks(measure_rate, mounts * 2))
+    with expect_known_failure():
+        assert rate >= 25
 
 
 @mark_known_issue("the kernel and the mount each report the failed write-back of lost stores", is_race=True)

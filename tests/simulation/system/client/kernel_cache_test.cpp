@@ -1,6 +1,8 @@
 // A model of the kernel's caches, with its page locks, stays within the leases of its client.
 #include "client/types/kernel_cache.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "simulation/system/support/space_budget_fixture.h"
@@ -209,6 +211,17 @@ TEST_F(KernelCacheTest, ACutOffMountStartsEarlyToDropManyPages) {
   simulator_.set_host_isolated(mount.get_client().host, true);
   measure_write(0);
   EXPECT_FALSE(mount.has_page(0));
+}
+
+// Expected to fail. See journal/open-client-limits.md.
+TEST_F(KernelCacheTest, ACutOffMountWithManyPagesDelaysAWriteByAtMost5Seconds) {
+  ASSERT_TRUE(truncate(20 * kGiB).is_ok());
+  SimulatedMount mount(cluster_, inode_, kReadOnly);
+  mount.load_pages(20 * kGiB);
+  simulator_.run_for(1s);
+  simulator_.set_host_isolated(mount.get_client().host, true);
+  const Duration delay = measure_write(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay, 5s), "delay");
 }
 
 // The parameter is the time from the partition to the crash of the leader, if it crashes.

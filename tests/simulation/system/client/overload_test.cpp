@@ -1,4 +1,6 @@
 // Overload costs only time: a queue that advances causes no error and no extra work.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <set>
 
@@ -164,6 +166,28 @@ TEST_F(OverloadTest, AMinuteOfQueuedReadsEndsWithoutErrorsOrExtraReads) {
   for (int index = 0; index < kChunkCount; ++index) spawn_reader(client, handle, index * kMiB, kMiB);
   EXPECT_GT(wait_until_idle(), 2 * timeouts::kIoErrorDeadline);
   EXPECT_LT(count_read_bytes(client), 1.1 * kChunkCount * kMiB);
+}
+
+// Expected to fail. See journal/open-client-limits.md.
+TEST_F(OverloadTest, ManyRestoresDelayAnotherReadByAtMost2Seconds) {
+  constexpr uint32_t kServerCount = 12;
+  start_cluster(kServerCount, 1, "1MiB");
+  TestClient& reader = add_client();
+  const FileHandle handle = reader.open(write_chunks(reader, 1), kDirect);
+  std::vector<std::pair<TestClient*, FileHandle>> restores;
+  while (restores.size() < 48) {
+    TestClient& client = add_client();
+    restores.emplace_back(&client, client.open(write_chunks(reader, 1), kReadOnly));
+  }
+  for (ServerId id = 0; id < kServerCount; ++id)
+    cluster_->set_limits(cluster_->get_server(id), {.link = {kMiB, 128 * kKiB}});
+  for (const auto& [client, file] : restores) {
+    client->spawn([file](FileSystem& files) -> Task<> { EXPECT_TRUE((co_await files.read(file, 0, kMiB)).is_ok()); });
+  }
+  cluster_->run_for(100ms);
+  spawn_reader(reader, handle, 0, 128 * kKiB);
+  wait_until_idle();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_read_latency_, 2s), "max_read_latency_");
 }
 
 TEST_F(OverloadTest, RepliesThatCrossASlowLinkAreProgress) {

@@ -1,4 +1,7 @@
+#include <gtest/gtest-spi.h>
+
 #include "admin/credential_calls.h"
+#include "client/stripe/stripe_io.h"
 #include "cluster/route.h"
 #include "cluster/trash.h"
 #include "proto/storage.pb.h"
@@ -422,6 +425,38 @@ TEST_F(CredentialTest, AnExpiryEndsAWaitForALockAndReleasesTheHeldLocks) {
   const TimePoint start_time = cluster.get_simulator().get_time();
   EXPECT_TRUE(writer.run([&](FileSystem& files) { return lock_file(files, held_file); }).is_ok());
   EXPECT_LT(cluster.get_simulator().get_time() - start_time, 2s);
+}
+
+// Expected to fail. See journal/open-client-limits.md.
+TEST_F(CredentialTest, AModifiedClientStoresNoMoreThanTheLimitOfItsVolume) {
+  ASSERT_TRUE(administer(change_volume, "own", make_limits(256 * kKiB)).is_ok());
+  SimulatedClient& team = add_team("team", {"own:rw"});
+  const auto store_without_commit = [&]() -> Task<Status> {
+    proto::OpenSession::Request opening;
+    opening.set_opening_id(1);
+    opening.set_max_feature_level(kMaxFeatureLevel.number);
+    DCFS_CO_ASSIGN_OR_RETURN(const auto session,
+                             co_await call_shard_leader<proto::OpenSession>(*team.cluster, kRootShard, opening, 5s));
+    proto::AllocateStripeIds::Request request;
+    request.mutable_header()->set_session_id(session.session_id());
+    request.mutable_header()->set_request_id(1);
+    request.set_count(1024);
+    DCFS_CO_ASSIGN_OR_RETURN(
+        const auto grant, co_await call_shard_leader<proto::AllocateStripeIds>(*team.cluster, kRootShard, request, 5s));
+    StripeWriter stripe_writer(*team.cluster);
+    StripeId next_id = grant.first_id();
+    const auto allocate_id = [&]() -> Task<Result<StripeId>> { co_return next_id++; };
+    StripeWriter::Handlers handlers;
+    handlers.get_access_token = [&](StripeId) { return grant.access_token(); };
+    const BufferChain data{make_test_data(4 * kMiB, 1)};
+    co_await run_with_deadline(stripe_writer.write(data, allocate_id, TrafficClass::kClientWrite, handlers),
+                               get_time() + 5s);
+    co_return Status();
+  };
+  ASSERT_EQ(cluster.run(team, store_without_commit).get_message(), "");
+  run_for(2s);
+  const uint64_t used_bytes = get_status().used_raw_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(used_bytes, 2 * kMiB), "used_bytes");
 }
 
 TEST_F(CredentialTest, ARefusedCreationKeepsNoStripe) {
