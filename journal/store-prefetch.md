@@ -39,5 +39,5 @@ Garbage checks, the pages of `fsck` and of a recount, the two queues and the mea
 
 ## Not done
 
-Exports, snapshots, the planning of a compaction and the loading of a new leader's tables still read on the thread. An executor for each replica was considered again and not built:
+The loading of a new leader's tables [still reads on the thread](bugs/scans-block-the-raft-thread.md). An executor for each replica was considered again and not built:
 240 servers have 205 replicas, so few share a thread, and it would not protect a replica from its own reads.

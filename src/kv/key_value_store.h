@@ -33,6 +33,12 @@ class KeyValueReader {
   // Brings the keys that `function` reads into memory, without blocking the executor. `function` may run several times,
   // on any thread and after a cancellation, so it must own what it uses. It may see old values and miss keys.
   virtual Task<> prefetch(ReadFunction /*function*/) const { co_return; }
+  // Runs `function` once, with exact results. A store's snapshot does so on a worker thread, and may be destroyed
+  // meanwhile, so `function` must own what it uses. After an error, its results are incomplete.
+  virtual Task<Status> read_in_background(ReadFunction function) const {
+    function(*this);
+    co_return Status();
+  }
 };
 
 // An atomic update. Reads see its own writes.

@@ -180,7 +180,7 @@ struct Database {
   const std::shared_ptr<FailStopFileSystem> file_system = std::make_shared<FailStopFileSystem>();
   const std::unique_ptr<rocksdb::Env> environment = rocksdb::NewCompositeEnv(file_system);
   std::mutex mutex;                  // Keeps `handle` open during a sync.
-  std::shared_mutex prefetch_mutex;  // The same for prefetches.
+  std::shared_mutex prefetch_mutex;  // The same for prefetches, and for background reads of snapshots.
   std::unique_ptr<rocksdb::DB> handle;
   raft::DiskReadDetector disk_reads;
   uint64_t batch_number = 0;
@@ -241,6 +241,37 @@ class Reader : public KeyValueReader {
   rocksdb::DB& database_;
   FailStopFileSystem& file_system_;
   rocksdb::ReadOptions options_;
+};
+
+class SnapshotReader final : public KeyValueReader {
+ public:
+  SnapshotReader(std::shared_ptr<Database> database, Semaphore& running_reads)
+      : database_(std::move(database)),
+        running_reads_(running_reads),
+        reader_(std::make_shared<Reader>(*database_, database_->handle->GetSnapshot())) {}
+
+  std::optional<std::string> get(std::string_view key) const override { return reader_->get(key); }
+  void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override {
+    reader_->scan(begin, end, visitor);
+  }
+
+  Task<Status> read_in_background(ReadFunction function) const override {
+    auto work = [database = database_, weak_reader = std::weak_ptr(reader_), function = std::move(function)] {
+      // The database must not close before the last owner of the reader has released its snapshot.
+      const std::shared_lock lock(database->prefetch_mutex);
+      const std::shared_ptr<const Reader> reader = weak_reader.lock();
+      if (!reader) return Status(ErrorCode::kUnavailable, "the snapshot was released before the read");
+      function(*reader);
+      return database->get_status();
+    };
+    const Semaphore::Permit permit = co_await running_reads_.acquire();
+    co_return co_await run_blocking_for_status(std::move(work));
+  }
+
+ private:
+  std::shared_ptr<Database> database_;
+  Semaphore& running_reads_;
+  std::shared_ptr<const Reader> reader_;
 };
 
 std::string make_marker_key(uint64_t batch_number) { return fmt::format("{}{}", kMarkerPrefix, batch_number); }
@@ -370,7 +401,7 @@ class RocksDbStore : public KeyValueStore {
   }
 
   std::unique_ptr<KeyValueReader> create_snapshot() const override {
-    return std::make_unique<Reader>(*database_, database_->handle->GetSnapshot());
+    return std::make_unique<SnapshotReader>(database_, running_prefetches_);
   }
 
  private:

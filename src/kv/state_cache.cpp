@@ -10,10 +10,16 @@ void PrefixReader::scan(std::string_view begin, std::string_view end, const Visi
   scan_store(begin, add_prefix(prefix_, end), visitor);
 }
 
-Task<> PrefixReader::prefetch(ReadFunction function) const {
-  return store_.prefetch([prefix = prefix_, function = std::move(function)](const KeyValueReader& store) {
+KeyValueReader::ReadFunction PrefixReader::bind_prefix(ReadFunction function) const {
+  return [prefix = prefix_, function = std::move(function)](const KeyValueReader& store) {
     function(PrefixReader(store, prefix));
-  });
+  };
+}
+
+Task<> PrefixReader::prefetch(ReadFunction function) const { return store_.prefetch(bind_prefix(std::move(function))); }
+
+Task<Status> PrefixReader::read_in_background(ReadFunction function) const {
+  return store_.read_in_background(bind_prefix(std::move(function)));
 }
 
 void PrefixReader::scan_from(std::string_view begin, const Visitor& visitor) const {

@@ -15,6 +15,7 @@ class PrefixReader : public KeyValueReader {
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override;
   bool needs_prefetch() const override { return store_.needs_prefetch(); }
   Task<> prefetch(ReadFunction function) const override;
+  Task<Status> read_in_background(ReadFunction function) const override;
   // Like scan, with no upper bound.
   void scan_from(std::string_view begin, const Visitor& visitor) const;
 
@@ -23,6 +24,7 @@ class PrefixReader : public KeyValueReader {
 
  private:
   void scan_store(std::string_view begin, std::string_view store_end, const Visitor& visitor) const;
+  ReadFunction bind_prefix(ReadFunction function) const;
 
   const KeyValueReader& store_;
   char prefix_;

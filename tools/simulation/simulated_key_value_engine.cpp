@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kMinimumSyncTime = 100us;
 constexpr Duration kMaximumSyncTime = 1ms;
+constexpr int kPairsPerBlock = 8;
 
 using Pairs = std::map<std::string, std::string, std::less<>>;
 // The values that a batch replaced, in the order of its updates.
@@ -37,17 +38,40 @@ void set_value(Pairs& pairs, const std::string& key, std::optional<std::string> 
   }
 }
 
+void block_thread(Duration duration) {
+  if (duration > 0s) dynamic_cast<SimulatedProcess&>(Executor::get_current()).consume_cpu(duration);
+}
+
+// Its scans bypass the cache, and wait for `block_latency` for each kPairsPerBlock pairs.
 class Snapshot : public KeyValueReader {
  public:
-  explicit Snapshot(Pairs pairs) : pairs_(std::move(pairs)) {}
+  Snapshot(Pairs pairs, Duration block_latency) : pairs_(std::move(pairs)), block_latency_(block_latency) {}
 
   std::optional<std::string> get(std::string_view key) const override { return get_value(pairs_, key); }
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override {
-    scan_pairs(pairs_, begin, end, visitor);
+    Duration duration{};
+    scan_pairs(pairs_, begin, end, [&](std::string_view key, std::string_view value) {
+      duration += block_latency_ / kPairsPerBlock;
+      return visitor(key, value);
+    });
+    if (background_duration_) {
+      *background_duration_ += duration;
+    } else {
+      block_thread(duration);
+    }
+  }
+
+  Task<Status> read_in_background(ReadFunction function) const override {
+    background_duration_ = 0s;
+    function(*this);
+    if (const Duration duration = *std::exchange(background_duration_, {}); duration > 0s) co_await sleep_for(duration);
+    co_return Status();
   }
 
  private:
   Pairs pairs_;
+  Duration block_latency_;
+  mutable std::optional<Duration> background_duration_;
 };
 
 // Appends the key of each get() to a list.
@@ -85,8 +109,7 @@ class SimulatedKeyValueEngine::Store : public KeyValueStore {
   Status get_status() const override { return write_status_.is_ok() ? contents_->status : write_status_; }
 
   std::optional<std::string> get(std::string_view key) const override {
-    if (needs_prefetch() && cached_keys_.emplace(key).second)
-      dynamic_cast<SimulatedProcess&>(Executor::get_current()).consume_cpu(engine_.cold_read_latency_);
+    if (needs_prefetch() && cached_keys_.emplace(key).second) block_thread(engine_.cold_read_latency_);
     return get_status().is_ok() ? get_value(contents_->pairs, key) : std::nullopt;
   }
 
@@ -143,7 +166,7 @@ class SimulatedKeyValueEngine::Store : public KeyValueStore {
   Task<Status> verify_files(Verification /*verification*/) override { co_return contents_->damage; }
 
   std::unique_ptr<KeyValueReader> create_snapshot() const override {
-    return std::make_unique<Snapshot>(contents_->pairs);
+    return std::make_unique<Snapshot>(contents_->pairs, engine_.cold_read_latency_);
   }
 
  private:

@@ -446,7 +446,7 @@ class RaftHost::Implementation {
 
   Response<proto::ReadStateExport> read_export(proto::ReadStateExport::Request request) {
     DCFS_CO_ASSIGN_OR_RETURN(ReplicaDriver * replica, find_replica(request.raft_group_id()));
-    co_return replica->get_exporter().read_page(request);
+    co_return co_await replica->get_exporter().read_page_in_background(std::move(request));
   }
 
   Response<proto::CloseStateExport> close_export(proto::CloseStateExport::Request request) {

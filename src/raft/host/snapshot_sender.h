@@ -15,12 +15,12 @@ class SnapshotSender {
   Task<Status> send(RpcEndpoint& endpoint, Address address, std::function<void(uint64_t byte_count)> on_chunk_stored);
 
  private:
-  proto::InstallRaftSnapshot::Request read_chunk();
+  Task<Result<proto::InstallRaftSnapshot::Request>> read_chunk();
 
   const RaftStorage& storage_;
   uint64_t chunk_bytes_;
   std::unique_ptr<KeyValueReader> store_snapshot_;
-  PrefixReader state_;
+  char state_prefix_;
   proto::InstallRaftSnapshot::Request next_chunk_;  // Without its pairs.
   std::string next_key_;
 };

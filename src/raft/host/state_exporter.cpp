@@ -10,6 +10,22 @@ namespace {
 constexpr size_t kMaxExportCount = 16;
 constexpr uint64_t kPageBytes = kMiB;
 
+proto::ReadStateExport::Response scan_page(const KeyValueReader& state,
+                                           const proto::ReadStateExport::Request& request) {
+  proto::ReadStateExport::Response response;
+  response.set_is_last(true);
+  uint64_t byte_count = 0;
+  state.scan(request.begin_key(), request.end_key(), [&](std::string_view key, std::string_view value) {
+    auto& pair = *response.mutable_page()->add_pairs();
+    pair.set_key(key.data(), key.size());
+    pair.set_value(value.data(), value.size());
+    byte_count += key.size() + value.size();
+    response.set_is_last(byte_count < kPageBytes);
+    return response.is_last();
+  });
+  return response;
+}
+
 }  // namespace
 
 proto::LogPosition make_log_position(uint64_t term, uint64_t index) {
@@ -40,6 +56,7 @@ struct StateExporter::Export {
   const uint64_t term;
   uint64_t index;
   bool is_pausing = false;
+  bool has_unapplied_entries = false;  // Only `state` has their updates.
   TimePoint last_use_time = get_time();
 };
 
@@ -73,6 +90,7 @@ Result<proto::OpenStateExport::Response> StateExporter::export_and_pause() {
 
 Result<proto::OpenStateExport::Response> StateExporter::export_whole_log(StateMachine& scratch) {
   DCFS_ASSIGN_OR_RETURN(Export * entry, add_export());
+  entry->has_unapplied_entries = entry->index < storage_.get_last_index();
   while (entry->index < storage_.get_last_index()) {
     const auto log_entry = storage_.read_entry(++entry->index);
     DCFS_RETURN_IF_ERROR(storage_.get_status());
@@ -98,20 +116,22 @@ void StateExporter::end_pause(Export& entry) {
 Result<proto::ReadStateExport::Response> StateExporter::read_page(const proto::ReadStateExport::Request& request) {
   DCFS_ASSIGN_OR_RETURN(Export * entry, find_export(request.export_id()));
   entry->last_use_time = get_time();
-  proto::ReadStateExport::Response response;
-  response.set_is_last(true);
-  uint64_t byte_count = 0;
-  entry->state.scan(request.begin_key(), request.end_key(), [&](std::string_view key, std::string_view value) {
-    auto& pair = *response.mutable_page()->add_pairs();
-    pair.set_key(key.data(), key.size());
-    pair.set_value(value.data(), value.size());
-    byte_count += key.size() + value.size();
-    response.set_is_last(byte_count < kPageBytes);
-    return response.is_last();
-  });
+  proto::ReadStateExport::Response response = scan_page(entry->state, request);
   // A failed scan looks like the end of the keys.
   DCFS_RETURN_IF_ERROR(storage_.get_status());
   return response;
+}
+
+Task<Result<proto::ReadStateExport::Response>> StateExporter::read_page_in_background(
+    proto::ReadStateExport::Request request) {
+  DCFS_CO_ASSIGN_OR_RETURN(Export * entry, find_export(request.export_id()));
+  if (entry->has_unapplied_entries) co_return read_page(request);
+  DCFS_CO_RETURN_IF_ERROR(storage_.get_status());
+  entry->last_use_time = get_time();
+  const auto response = std::make_shared<proto::ReadStateExport::Response>();
+  DCFS_CO_RETURN_IF_ERROR(co_await entry->applied_state.read_in_background(
+      [response, request](const KeyValueReader& state) { *response = scan_page(state, request); }));
+  co_return std::move(*response);
 }
 
 void StateExporter::close(uint64_t export_id) {

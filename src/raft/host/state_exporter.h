@@ -26,6 +26,8 @@ class StateExporter {
   // Returns an error unless the replica is in the export's term and has applied nothing since the export began.
   Status resume(uint64_t export_id);
   Result<proto::ReadStateExport::Response> read_page(const proto::ReadStateExport::Request& request);
+  // Does not block the thread for an export of the applied state. The exporter may be destroyed while it waits.
+  Task<Result<proto::ReadStateExport::Response>> read_page_in_background(proto::ReadStateExport::Request request);
   void close(uint64_t export_id);
 
  private:

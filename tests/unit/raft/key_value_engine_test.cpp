@@ -103,6 +103,41 @@ TEST_P(EitherEngineTest, BatchesApplyInOrderAndSnapshotsDoNotChange) {
   EXPECT_EQ(read_pairs(**open_store(engine)), (Pairs{{"c", "new"}, {"d", "old"}}));
 }
 
+TEST_P(EitherEngineTest, ABackgroundReadSeesItsSnapshot) {
+  auto store = *open_store(engine);
+  put_value(*store, "sa", "old");
+  const auto snapshot = store->create_snapshot();
+  put_value(*store, "sa", "new");
+  put_value(*store, "sb", "new");
+  const PrefixReader state(*snapshot, 's');
+  Pairs pairs;
+  const auto read_state = [&](const KeyValueReader& reader) { pairs = read_pairs(reader, "a", "z"); };
+  EXPECT_TRUE(simulator.run_task(process, [&] { return state.read_in_background(read_state); }).is_ok());
+  EXPECT_EQ(pairs, (Pairs{{"a", "old"}}));
+}
+
+TEST_F(EngineTest, ABackgroundReadOfAReleasedSnapshotFails) {
+  auto store = *open_store(*rocksdb_engine);
+  auto snapshot = store->create_snapshot();
+  size_t run_count = 0;
+  std::vector<Status> statuses;
+  simulator.run_task(process, [&]() -> Task<> {
+    // Only a few reads run at once, so the last ones still wait when the store closes.
+    TaskScope scope;
+    for (int count = 0; count < 16; ++count) {
+      scope.spawn([&]() -> Task<> {
+        statuses.push_back(co_await snapshot->read_in_background([&](const KeyValueReader&) { ++run_count; }));
+      });
+    }
+    co_await yield_now();
+    snapshot.reset();
+    store.reset();
+    co_await scope.join();
+  });
+  EXPECT_EQ(statuses.back().get_code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(std::ranges::count_if(statuses, &Status::is_ok), run_count);
+}
+
 TEST_P(EitherEngineTest, DeletedStoreIsNotListedAndReturnsEmpty) {
   for (const char* name : {"second", "first"}) put_value(**open_store(engine, name), "key", "value");
   EXPECT_THAT(*engine.list_stores(), testing::ElementsAre("first", "second"));

@@ -217,6 +217,25 @@ Batch collect_batch(RewriteContext& context, InodeId inode_id, Range range, cons
   return batch;
 }
 
+// Reads about the records that collect_batch() and the budget of its copy will.
+Task<> prefetch_batch(const KeyValueReader& state, InodeId inode_id, Range range, TargetLayout target) {
+  return state.prefetch([=](const KeyValueReader& reader) {
+    uint64_t live_bytes = 0;
+    size_t examined_count = 0;
+    for (uint64_t offset = range.begin; offset < range.end;) {
+      const std::vector<proto::Extent> extents = list_segment_extents(reader, inode_id, offset);
+      if (extents.empty()) return;
+      sum_raw_shares(reader, extents);
+      offset = find_next_extent(reader, inode_id, Range::from_proto(extents.back()).end).value_or(range.end);
+      examined_count += extents.size();
+      if (should_rewrite(reader, extents, target)) {
+        for (const proto::Extent& extent : extents) live_bytes += extent.length();
+      }
+      if (live_bytes == 0 || live_bytes >= kMinBatchBytes || examined_count >= kMaxExaminedExtentCount) return;
+    }
+  });
+}
+
 }  // namespace
 
 const proto::ListBlockedGroups::Group* RewriteContext::find_blocked_group(const proto::Stripe& stripe) const {
@@ -244,6 +263,8 @@ Task<Status> compact_range(RewriteContext& context, InodeId inode_id, Range rang
     if (std::exchange(target_epoch, map.get_epoch()) != map.get_epoch()) target = choose_target_layout(map);
     if (!target) co_return make_error(ErrorCode::kUnavailable, "too few failure domains accept writes");
 
+    if (leadership.get_state().needs_prefetch())
+      co_await prefetch_batch(leadership.get_state(), inode_id, {*offset, end_offset}, *target);
     const Batch batch = collect_batch(context, inode_id, {*offset, end_offset}, *target);
     offset = batch.next_offset;
     if (first_failure.is_ok()) first_failure = batch.failure;

@@ -11,7 +11,8 @@ constexpr RaftGroupId kRaftGroup = get_raft_group_of_shard(0);
 
 class ColdStoreTest : public testing::Test {
  protected:
-  ColdStoreTest() {
+  explicit ColdStoreTest(RaftOptions options = {})
+      : cluster_({.server_count = 5, .settings = {{"metadata.shards", "1"}}, .raft = std::move(options)}) {
     TestClient creator(cluster_);
     for (int index = 0; index < kFileCount; ++index)
       directories_.push_back(creator.make_directory(std::to_string(index)));
@@ -42,7 +43,7 @@ class ColdStoreTest : public testing::Test {
     EXPECT_EQ(fetch_term(), term);
   }
 
-  ClusterWithFiles cluster_{{.server_count = 5, .settings = {{"metadata.shards", "1"}}}};
+  ClusterWithFiles cluster_;
   std::vector<InodeId> directories_;
 };
 
@@ -94,6 +95,57 @@ TEST_F(ColdStoreTest, AGarbageCheckCausesNoElection) {
   proto::ResolveStripes::Request request;
   for (int index = 1; index <= 100; ++index) request.add_stripe_ids(make_sharded_id(0, index));
   EXPECT_EQ(call_leader<proto::ResolveStripes>(request)->stripe_states_size(), 100);
+  EXPECT_EQ(fetch_term(), term);
+}
+
+TEST_F(ColdStoreTest, AnExportCausesNoElection) {
+  const uint64_t term = fetch_term();
+  cluster_.get_server(cluster_.find_leader(kRaftGroup)).engine.set_cold_read_latency(30ms);
+  proto::OpenStateExport::Request request;
+  request.set_raft_group_id(kRaftGroup);
+  proto::ReadStateExport::Request page_request;
+  page_request.set_raft_group_id(kRaftGroup);
+  page_request.set_export_id(call_leader<proto::OpenStateExport>(request)->export_id());
+  page_request.set_end_key("\xff");
+  const auto response = call_leader<proto::ReadStateExport>(page_request);
+  ASSERT_TRUE(response.is_ok()) << response.get_status().to_string();
+  EXPECT_GE(response->page().pairs_size(), 2 * kFileCount);
+  EXPECT_EQ(fetch_term(), term);
+}
+
+class CompactedColdStoreTest : public ColdStoreTest {
+ protected:
+  CompactedColdStoreTest() : ColdStoreTest({.retained_entry_count = 100}) {}
+};
+
+TEST_F(CompactedColdStoreTest, ASnapshotForANewReplicaCausesNoElection) {
+  const uint64_t term = fetch_term();
+  const ServerId leader = cluster_.find_leader(kRaftGroup);
+  cluster_.get_server(leader).engine.set_cold_read_latency(30ms);
+  ServerId follower = 0;
+  while (follower == leader || follower == cluster_.find_leader(kManagerRaftGroup)) ++follower;
+  cluster_.wipe_server(follower);
+  cluster_.start_server(follower);
+  cluster_.run_for(1s);
+  EXPECT_TRUE(cluster_.wait_for_status([](const auto& status) { return status.is_metadata_fully_replicated(); }, 1min));
+  EXPECT_EQ(fetch_term(), term);
+}
+
+TEST_F(ColdStoreTest, ThePlanningOfACompactionCausesNoElection) {
+  constexpr uint64_t kExtentCount = 100;
+  TestClient client(cluster_);
+  const FileHandle handle = client.create("fragmented").handle;
+  for (uint64_t index = 0; index < kExtentCount; ++index) {
+    ASSERT_TRUE(client.write(handle, index * kBlockSize, std::string(kBlockSize, 'x')).is_ok());
+    ASSERT_TRUE(client.sync(handle).is_ok());
+  }
+  cluster_.run_for(2s);  // The replicas empty their caches of the applied state.
+  const uint64_t term = fetch_term();
+  ASSERT_EQ(call_leader<proto::GetShardStatistics>({})->stripe_count(), kExtentCount);
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id)
+    cluster_.get_server(id).engine.set_cold_read_latency(20ms);
+  cluster_.run_for(1min);
+  EXPECT_EQ(call_leader<proto::GetShardStatistics>({})->stripe_count(), 1);
   EXPECT_EQ(fetch_term(), term);
 }
 
