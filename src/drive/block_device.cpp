@@ -92,7 +92,12 @@ class FileDevice final : public BlockDevice {
   }
 
   Task<Status> write(uint64_t offset, BufferChain source) override {
-    return transfer(FileOperation::Kind::kWrite, offset, std::move(source));
+    // A truncated file that a write has extended again counts as foreign data, so none stays in that state.
+    if (is_truncated()) co_return make_truncation_error();
+    Status status = co_await transfer(FileOperation::Kind::kWrite, offset, std::move(source));
+    if (!is_truncated()) co_return status;
+    DCFS_CO_RETURN_IF_ERROR(co_await undo_writes_after_truncation());
+    co_return make_truncation_error();
   }
 
   Task<Status> sync() override {
@@ -138,6 +143,16 @@ class FileDevice final : public BlockDevice {
     return {
         ErrorCode::kIoError,
         make_system_error(error_number, fmt::format("cannot {} the drive {}", action, path_.native())).get_message()};
+  }
+
+  bool is_truncated() const {
+    struct stat opened{};
+    return !is_block_device_ && fstat(descriptor_, &opened) == 0 && std::cmp_less(opened.st_size, size_);
+  }
+
+  Status make_truncation_error() const {
+    return make_error(ErrorCode::kIoError, "the size of the drive {} changed to less than {} bytes", path_.native(),
+                      size_);
   }
 
   Result<uint64_t> read_size() const {

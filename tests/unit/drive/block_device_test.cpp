@@ -135,6 +135,30 @@ TEST_P(FileDrive, DetectsTruncation) {
   EXPECT_EQ(run(open_store(0)).get_code(), ErrorCode::kCorruption);
 }
 
+// An extended file would count as foreign data if the server stopped before its next check.
+TEST_P(FileDrive, AWriteDoesNotExtendATruncatedFile) {
+  ASSERT_TRUE(is_success(run(open_device(kDriveSize))));
+  fs::resize_file(path_, 0);
+  EXPECT_EQ(run(device_->write(kMiB, {Buffer::allocate_zeroed(kBlockSize)})).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(fs::file_size(path_), 0);
+}
+
+TEST_P(FileDrive, WritesThatRaceWithATruncationLeaveTheFileEmpty) {
+  ASSERT_TRUE(is_success(run(open_device(kDriveSize))));
+  loop_.run_task([&]() -> Task<> {
+    TaskScope writes;
+    for (uint64_t offset = kMiB; offset < 9 * kMiB; offset += kMiB) {
+      writes.spawn([&, offset]() -> Task<> {
+        std::ignore = co_await device_->write(offset, {Buffer::allocate_zeroed(kBlockSize)});
+      });
+    }
+    // The writes have started, and the kernel gets them in a later turn.
+    writes.spawn([&]() -> Task<> { co_return fs::resize_file(path_, 0); });
+    co_await writes.join();
+  });
+  EXPECT_EQ(fs::file_size(path_), 0);
+}
+
 TEST_P(FileDrive, RestoresTheSizeOfATruncatedFileOnlyOnRequest) {
   ASSERT_TRUE(is_success(run(open_device(kDriveSize / 2))));
   close_drive();
