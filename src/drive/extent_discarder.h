@@ -27,6 +27,7 @@ class ExtentDiscarder {
   void remove_extents(const ExtentList& extents);
   // Returns once no discard that began before remove_extents() is in flight in `extents`. Only then write to them.
   Task<> wait_for_discard(const ExtentList& extents);
+  bool is_idle() const { return pending_blocks_.empty() && !in_flight_extent_; }
 
  private:
   Task<> run_discard_loop();

@@ -5,6 +5,8 @@
 #include <map>
 
 #include "common/log.h"
+#include "common/scope_exit.h"
+#include "common/sparse_space_limits.h"
 #include "drive/checksum_cache.h"
 #include "drive/extent_discarder.h"
 #include "drive/journal.h"
@@ -19,6 +21,8 @@ namespace {
 constexpr uint64_t kChecksumCacheBytes = 4 * kMiB;
 constexpr size_t kMaxQueuedDeletionsPerCall = 4096;
 constexpr size_t kFreeExtentsPerTurn = 1024;
+// The writes in flight of a sparse drive may take this part of its file system's space, which other drives share.
+constexpr uint64_t kConcurrentSpaceDivisor = 32;
 
 std::string describe_key(const PieceKey& key) {
   return fmt::format("the piece of stripe {} in group {}, slot {}", key.stripe, key.slot.group, key.slot.slot);
@@ -94,7 +98,7 @@ class JournaledPieceStore final : public PieceStore {
     pin->deferred_extents = extents;
     if (discarder_) co_await discarder_->wait_for_discard(extents);
     Status status = co_await journal_->reserve_blocks();
-    if (status.is_ok()) status = co_await device_.write(extents, encode_piece(shape, piece), origin, pin);
+    if (status.is_ok()) status = co_await write_extents(extents, encode_piece(shape, piece), origin, pin);
     if (status.get_code() == ErrorCode::kNoSpace) {
       if (refused_block_count_ == 0) DCFS_LOG_WARNING("{}; the drive counts as full meanwhile", status.get_message());
       refused_block_count_ = std::max<uint64_t>(refused_block_count_, shape.get_block_count());
@@ -182,6 +186,7 @@ class JournaledPieceStore final : public PieceStore {
     statistics.used_bytes = capacity_bytes_ - allocator_.get_free_block_count() * kBlockSize;
     statistics.has_allocation_failed = device_.has_allocation_failed();
     statistics.lacks_underlying_space = lacks_underlying_space();
+    statistics.has_discarded_free_extents = discarder_ && discarder_->is_idle() && discards_.get_task_count() == 0;
     statistics.written_journal_bytes = journal_->count_written_blocks() * kBlockSize;
     statistics.piece_count = index_.get_piece_count();
     statistics.damaged_journal_block_count = journal_->get_damaged_block_count();
@@ -198,7 +203,11 @@ class JournaledPieceStore final : public PieceStore {
   Status get_failure() const override { return device_.get_failure(); }
   Task<Status> check_device() override {
     DCFS_CO_RETURN_IF_ERROR(co_await journal_->verify_device());
-    if (is_discarding_ || !lacks_underlying_space()) co_return Status();
+    if (is_discarding_) co_return Status();
+    if (const auto space = device_.measure_sparse_space();
+        !discarder_ && space && space->available_bytes < kLowFileSystemBytes)
+      start_discarder();
+    if (!lacks_underlying_space()) co_return Status();
     if (!discarder_ && std::exchange(may_have_allocated_free_extents_, false)) {
       is_discarding_ = true;
       discards_.spawn(discard_free_extents());
@@ -240,6 +249,26 @@ class JournaledPieceStore final : public PieceStore {
     return extents;
   }
 
+  // Refuses the last space of the file system below a sparse file, which the journals and the Raft stores need.
+  Task<Status> write_extents(ExtentList extents, BufferChain blocks, IoOrigin origin,
+                             std::shared_ptr<ExtentAllocator::Pin> pin) {
+    const uint64_t size = get_total_size(blocks);
+    while (const std::optional<SparseSpace> space = device_.measure_sparse_space()) {
+      if (space->available_bytes < kMinFileSystemBytes + size)
+        co_return make_error(ErrorCode::kNoSpace, "the file system below the drive has only {} free",
+                             format_size(space->available_bytes));
+      const uint64_t max_bytes = (space->available_bytes - kMinFileSystemBytes) / kConcurrentSpaceDivisor;
+      if (in_flight_bytes_ == 0 || in_flight_bytes_ + size <= max_bytes) break;
+      co_await write_ended_.wait();
+    }
+    in_flight_bytes_ += size;
+    const client::ScopeExit guard([&] {
+      in_flight_bytes_ -= size;
+      write_ended_.notify_all();
+    });
+    co_return co_await device_.write(std::move(extents), std::move(blocks), origin, std::move(pin));
+  }
+
   bool lacks_underlying_space() const {
     return refused_block_count_ > 0 || is_discarding_ || journal_->is_waiting_for_space();
   }
@@ -260,7 +289,7 @@ class JournaledPieceStore final : public PieceStore {
       pin->deferred_extents = *extents;
       if (discarder_) co_await discarder_->wait_for_discard(*extents);
       const Buffer zeros = Buffer::allocate_zeroed(count_blocks(*extents) * kBlockSize);
-      if (!(co_await device_.write(*extents, {zeros}, TrafficClass::kClientWrite, pin)).is_ok()) co_return;
+      if (!(co_await write_extents(*extents, {zeros}, TrafficClass::kClientWrite, pin)).is_ok()) co_return;
     }
     refused_block_count_ = 0;
   }
@@ -317,6 +346,8 @@ class JournaledPieceStore final : public PieceStore {
   uint64_t refused_block_count_ = 0;             // Not 0 while the storage below the device is full.
   bool may_have_allocated_free_extents_ = true;  // In that storage.
   bool is_discarding_ = false;                   // No extent is allocated meanwhile.
+  uint64_t in_flight_bytes_ = 0;                 // Of write_extents().
+  Condition write_ended_;
   PieceIndex index_;
   std::map<GroupId, SealRequest> requested_seals_;  // Overrides the index until a caller has seen the commit.
   uint64_t seal_record_count_ = 0;
@@ -324,7 +355,7 @@ class JournaledPieceStore final : public PieceStore {
   ExtentAllocator allocator_;  // Declared before the device, whose writes hold pins.
   ScheduledDevice device_;
   std::optional<Journal> journal_;
-  std::optional<ExtentDiscarder> discarder_;  // Only if the device needs discards.
+  std::optional<ExtentDiscarder> discarder_;  // If the device needs discards, or its file system was low on space.
   TaskScope discards_;
 };
 

@@ -81,9 +81,10 @@ struct GenerationMarks {
 struct DriveStatistics {
   uint64_t capacity_bytes = 0;  // Available to pieces when the drive is empty.
   uint64_t used_bytes = 0;
-  bool lacks_underlying_space = false;  // The storage below a sparse file or a thin device is full.
-  bool has_allocation_failed = false;   // As in BlockDevice.
-  uint64_t written_journal_bytes = 0;   // The part of the journal area that has ever been written.
+  bool lacks_underlying_space = false;      // The storage below a sparse file or a thin device is full.
+  bool has_allocation_failed = false;       // As in BlockDevice.
+  bool has_discarded_free_extents = false;  // They take no space in the storage below the drive.
+  uint64_t written_journal_bytes = 0;       // The part of the journal area that has ever been written.
   uint64_t piece_count = 0;
   uint64_t damaged_journal_block_count = 0;  // Found since the store was opened.
   // Bytes that passed the device since the store was opened, indexed by TrafficClass. The journal and the

@@ -28,9 +28,9 @@ proto::DriveReport build_drive_report(uint32_t index, const std::string& path, c
       proto::DriveReport::SparseSpace& entry = *report.mutable_sparse_space();
       entry.set_file_system_id(space->file_system_id);
       entry.set_available_bytes(space->available_bytes);
-      entry.set_reusable_bytes(
-          space->allocated_bytes -
-          std::min(space->allocated_bytes, statistics.used_bytes + statistics.written_journal_bytes));
+      const uint64_t needed_bytes = statistics.used_bytes + statistics.written_journal_bytes;
+      if (!statistics.has_discarded_free_extents && space->allocated_bytes > needed_bytes)
+        entry.set_reusable_bytes(space->allocated_bytes - needed_bytes);
     }
     report.set_lineage_id(store.get_generation_marks().lineage_id);
     report.set_piece_count(statistics.piece_count);

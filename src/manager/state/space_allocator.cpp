@@ -1,10 +1,12 @@
 #include "manager/state/space_allocator.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <ranges>
 
 #include "cluster/slot_retention.h"
+#include "common/sparse_space_limits.h"
 #include "runtime/async/executor.h"
 
 namespace dcfs::manager {
@@ -17,13 +19,15 @@ constexpr double kMaxRebuildFill = 0.99;
 // Credit counts on each drive up to this fill. It exceeds the budget's, so that slightly uneven drives lose no
 // capacity.
 constexpr double kMaxCreditedFill = (placement::kFillAfterRebuild + placement::kMaxWritableFill) / 2;
-// Of a file system below sparse drives. It is left to their journals, to copies, and to Raft stores that may share it.
-constexpr double kFileSystemMarginBytes = 32 * kMiB;
 
 constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
 double get_data_fraction(GroupMonitor::Shape shape) {
   return 1 - static_cast<double>(shape.parity_count) / shape.width;
+}
+
+bool awaits_discards(const proto::DriveReport::SparseSpace& space) {
+  return space.available_bytes() < kLowFileSystemBytes;
 }
 
 }  // namespace
@@ -57,6 +61,7 @@ void SpaceAllocator::observe_drive(DriveId drive, const proto::DriveReport& repo
       std::max(entry.server->record->epoch(), entry.state.is_full() ? 0 : entry.record->epoch());
   const bool is_unchecked = report.has_garbage_check_epoch() && report.garbage_check_epoch() < return_epoch;
   usage.reclaimable_bytes = is_unchecked ? used_bytes : std::min(used_bytes, report.obsolete_bytes());
+  if (awaits_discards(report.sparse_space())) usage.reclaimable_bytes += report.sparse_space().reusable_bytes();
 }
 
 void SpaceAllocator::observe_tasks(const proto::Heartbeat::Request& heartbeat) {
@@ -149,31 +154,51 @@ double SpaceAllocator::sum_unusable_bytes(const Topology& topology) const {
   return unusable_bytes;
 }
 
-double SpaceAllocator::sum_underlying_free_bytes() const {
+uint64_t SpaceAllocator::get_nominal_free_bytes(DriveId drive) const {
+  return subtract_saturating(topology_.drives[drive - 1].capacity_bytes, get_used_bytes(drive).value_or(0));
+}
+
+std::map<DriveId, double> SpaceAllocator::compute_file_system_shares() const {
   struct FileSystem {
     uint64_t available_bytes = UINT64_MAX;
     double reusable_bytes = 0;
     double drive_bytes = 0;  // Free in its drives.
+    std::vector<DriveId> drives;
   };
   std::map<uint64_t, FileSystem> file_systems;
-  double drive_bytes = 0;
   for (const DriveId id : topology_.up_drives) {
-    const uint64_t free_bytes =
-        subtract_saturating(topology_.drives[id - 1].capacity_bytes, get_used_bytes(id).value_or(0));
-    drive_bytes += free_bytes;
     if (id >= drives_.size() || !drives_[id].sparse_space) continue;
     const proto::DriveReport::SparseSpace& space = *drives_[id].sparse_space;
     FileSystem& file_system = file_systems[space.file_system_id()];
     file_system.available_bytes = std::min(file_system.available_bytes, space.available_bytes());
-    file_system.reusable_bytes += space.reusable_bytes();
-    file_system.drive_bytes += free_bytes;
+    if (!awaits_discards(space)) file_system.reusable_bytes += space.reusable_bytes();
+    file_system.drive_bytes += get_nominal_free_bytes(id);
+    file_system.drives.push_back(id);
   }
-  double missing_bytes = 0;
+  std::map<DriveId, double> shares;
   for (const auto& [id, file_system] : file_systems) {
     const double free_bytes = file_system.reusable_bytes + file_system.available_bytes - kFileSystemMarginBytes;
-    missing_bytes += std::max(0.0, file_system.drive_bytes - free_bytes);
+    if (free_bytes >= file_system.drive_bytes) continue;
+    for (const DriveId drive : file_system.drives)
+      shares[drive] = free_bytes * get_nominal_free_bytes(drive) / std::max(1.0, file_system.drive_bytes);
   }
-  return missing_bytes > 0 ? drive_bytes - missing_bytes : std::numeric_limits<double>::infinity();
+  return shares;
+}
+
+double SpaceAllocator::sum_underlying_free_bytes() const {
+  const std::map<DriveId, double> shares = compute_file_system_shares();
+  if (shares.empty()) return std::numeric_limits<double>::infinity();
+  double free_bytes = 0;
+  for (const DriveId id : topology_.up_drives)
+    free_bytes += shares.contains(id) ? shares.at(id) : get_nominal_free_bytes(id);
+  return free_bytes;
+}
+
+double SpaceAllocator::compute_underlying_budget(uint32_t loss_count) const {
+  const double free_bytes = sum_underlying_free_bytes();
+  if (std::isinf(free_bytes)) return free_bytes;
+  const double lost_fraction = static_cast<double>(loss_count) / std::max<uint32_t>(1, topology_.up_domain_count);
+  return (free_bytes - monitor_.get_totals().lost_bytes - lost_fraction * sum_stored_bytes()) / (1 + lost_fraction);
 }
 
 // Exhausted drives leave at least as much as a cluster without them would. The smallest domain bounds the smallest
@@ -218,10 +243,11 @@ bool SpaceAllocator::can_store_on_up_drives(uint32_t data_count, uint32_t loss_c
 
 uint32_t SpaceAllocator::count_rebuildable_losses() const {
   uint32_t loss_count = topology_.parity_count;
-  while (loss_count > 0 &&
-         !can_store_on_up_drives(state_.get_settings().data_piece_count, loss_count, placement::kMaxWritableFill)) {
-    --loss_count;
-  }
+  const auto can_rebuild = [&] {
+    return can_store_on_up_drives(state_.get_settings().data_piece_count, loss_count, placement::kMaxWritableFill) &&
+           compute_underlying_budget(loss_count) + (kFileSystemMarginBytes - kMinFileSystemBytes) >= 0;
+  };
+  while (loss_count > 0 && !can_rebuild()) --loss_count;
   return loss_count;
 }
 
@@ -267,6 +293,7 @@ bool SpaceAllocator::is_excluded_by_maintenance(DriveId drive) const {
 
 std::vector<SpaceAllocator::DomainSpace> SpaceAllocator::list_domains(double max_fill) const {
   const double mean_fill = compute_mean_fill();
+  const std::map<DriveId, double> shares = compute_file_system_shares();
   std::map<uint64_t, DomainSpace> domains;
   for (const DriveId drive : topology_.up_drives) {
     if (is_excluded_by_maintenance(drive)) continue;
@@ -280,7 +307,9 @@ std::vector<SpaceAllocator::DomainSpace> SpaceAllocator::list_domains(double max
     domain.capacity_bytes += properties.capacity_bytes;
     domain.used_bytes += used_bytes;
     // The reference fill rises as far as it must, so the fill limit does not bound a single drive.
-    domain.free_bytes += subtract_saturating(max_fill * properties.capacity_bytes, used_bytes);
+    const uint64_t free_bytes = subtract_saturating(max_fill * properties.capacity_bytes, used_bytes);
+    domain.free_bytes +=
+        shares.contains(drive) ? std::min<uint64_t>(free_bytes, std::max(0.0, shares.at(drive))) : free_bytes;
   }
   const auto spaces = std::views::values(domains);
   return {spaces.begin(), spaces.end()};
@@ -396,7 +425,11 @@ Status SpaceAllocator::refresh() {
                   .report_delay = get_max_report_delay(state_.get_settings()),
                   .sample_time = now,
                   .change_time = last_change_time_};
-  space.budget_bytes = std::min(space.budget_bytes, sum_underlying_free_bytes());
+  const uint32_t lost_count = topology_.lost_capacities.size() + count_down_domains();
+  // No rebalancing evens out the space below the drives.
+  if (const double bytes = compute_underlying_budget(subtract_saturating(topology_.parity_count, lost_count));
+      !std::isinf(bytes))
+    space.budget_bytes = std::min({space.budget_bytes, bytes, space.survivor_bytes});
   drives_.resize(state_.get_drive_count() + 1);
   for (const DriveId drive : topology_.up_drives)
     space.sample_time = std::min(space.sample_time, drives_[drive].previous_report_time);

@@ -109,9 +109,16 @@ class SpaceAllocator {
   double sum_stored_bytes() const;
   // Returns the free bytes of those `exhausted_drives_` that are in service in `topology`.
   double sum_unusable_bytes(const Topology& topology) const;
+  uint64_t get_nominal_free_bytes(DriveId drive) const;
+  // Returns, for each drive whose file system cannot take the free bytes of all its drives, its share of what that can
+  // take. It is negative within the margin.
+  std::map<DriveId, double> compute_file_system_shares() const;
   // Returns the raw bytes that the storage below the drives can still take, or infinity if it limits no drive. It is
   // negative within the margin of a file system.
   double sum_underlying_free_bytes() const;
+  // Returns the part of them that new stripes may take beside the rebuild of `loss_count` further domains. The file of
+  // a lost drive keeps its space.
+  double compute_underlying_budget(uint32_t loss_count) const;
   // Returns the file bytes that may be added to the raw `stored_bytes` beside the rebuild reserve.
   double compute_budgeted_free_bytes(const Topology& topology, const ClusterSettings& settings, double stored_bytes,
                                      double max_data_fraction = 1) const;

@@ -1,6 +1,7 @@
 """A server allocates its drive files, and refuses file systems that can hang."""
 
 import contextlib
+import errno
 import os
 import shutil
 import subprocess
@@ -202,6 +203,65 @@ def test_sparse_drives_refuse_the_writes_that_their_file_system_cannot_store(sma
         assert len(contents) > 64 * MIB
         assert contents == data * (len(contents) // MIB)
         path.unlink()
+
+
+def write_files_until_full(directory, prefix, data):
+    """Returns the paths of the complete files. Only `write` may fail."""
+    paths = []
+    while True:
+        with open(directory / f"{prefix}-{len(paths)}", "wb", buffering=0) as file:
+            try:
+                is_complete = file.write(data) == len(data)
+            except OSError as error:
+                assert error.errno == errno.ENOSPC
+                is_complete = False
+            os.fsync(file.fileno())
+        if not is_complete:
+            return paths
+        paths.append(Path(file.name))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a tmpfs")
+def test_a_full_cluster_on_sparse_drives_rebuilds_a_server(small_file_system, prepare_cluster):
+    cluster = prepare_cluster(small_file_system)
+    cluster.create("--sparse-drives", "--set", "rebuild.grace_period=1s", servers=7, drive_size="1GiB")
+    data = make_data(4 * MIB, 1)
+    paths = write_files_until_full(cluster.mount(), "file", data)
+    assert cluster.get_status()["capacity"]["rebuildable_losses"] == 2
+    cluster.kill_servers(6)
+    cluster.wait_for_state(6, "out")
+    cluster.wait_until_healthy()
+    assert all(path.read_bytes() == data for path in paths)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a tmpfs")
+def test_large_files_fit_into_the_space_of_small_ones_on_sparse_drives(small_file_system, prepare_cluster):
+    cluster = prepare_cluster(small_file_system)
+    cluster.create("--sparse-drives", servers=5, drive_size="1GiB")
+    mount = cluster.mount()
+    small_paths = write_files_until_full(mount, "small", make_data(MIB // 4, 1))
+    for path in small_paths[::2]:
+        path.unlink()
+    large_paths = write_files_until_full(mount, "large", make_data(4 * MIB, 2))
+    assert len(large_paths) * 4 * MIB > 0.7 * len(small_paths[::2]) * MIB // 4
+    assert not any("counts as full" in get_log(cluster, server_id) for server_id in range(5))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a tmpfs")
+def test_sparse_drives_on_unequal_file_systems_refuse_a_write_and_not_its_sync(small_file_system, prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--sparse-drives", servers=5, drive_size="1GiB")
+    cluster.kill_servers(0, 1, 2)
+    for server_id in range(3):
+        drive, target = Path(cluster.get_servers()[server_id]["drives"][0]), small_file_system / str(server_id)
+        run_command("mv", drive, target)
+        drive.symlink_to(target)
+        cluster.run_cluster_command("start", "--server", server_id)
+    cluster.wait_until_healthy()
+    mount = cluster.mount()
+    available_bytes = shutil.disk_usage(mount).free
+    data = make_data(4 * MIB, 1)
+    assert len(write_files_until_full(mount, "file", data)) * len(data) > 0.8 * available_bytes
 
 
 def test_a_server_refuses_a_drive_file_on_fuse(cluster):
