@@ -207,10 +207,13 @@ TimePoint FailureDetector::get_out_time(ServerId server) const {
   return std::max(out_time, rack_out_time);
 }
 
+bool FailureDetector::is_overdue(ServerId server) const {
+  const Contact& contact = contacts_.at(server);
+  return contact.deadline > time_ && contact.deadline - contact.timeout_extension <= time_;
+}
+
 bool FailureDetector::has_overdue_server() const {
-  return std::ranges::any_of(contacts_, [&](const auto& entry) {
-    return entry.second.deadline > time_ && entry.second.deadline - entry.second.timeout_extension <= time_;
-  });
+  return std::ranges::any_of(contacts_, [&](const auto& entry) { return is_overdue(entry.first); });
 }
 
 Duration FailureDetector::get_silence(ServerId server) const { return get_time() - contacts_.at(server).last_time; }

@@ -39,7 +39,8 @@ class FailureDetector {
   proto::Availability get_expected_state(ServerId server) const;
   // True if the server's heartbeats do not count, because its peers cannot call it.
   bool is_unreachable(ServerId server) const { return contacts_.at(server).is_unreachable; }
-  // True if some server that would be DOWN by now is still UP, because of an assumed overload.
+  // True if the server would be DOWN by now, and is still UP because of an assumed overload.
+  bool is_overdue(ServerId server) const;
   bool has_overdue_server() const;
   Duration get_silence(ServerId server) const;
   // Returns when the server becomes OUT if it stays silent.

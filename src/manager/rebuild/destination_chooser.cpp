@@ -51,7 +51,25 @@ int64_t get_slot_cost(const GroupAssessment& assessment) {
   return kTaskCostBytes + assessment.slot_bytes + kPieceCostBytes * assessment.slot_piece_count;
 }
 
+void DestinationChooser::observe_unreachable_peers(ServerId server, std::span<const ServerId> peers) {
+  if (peers.empty()) {
+    unreachable_peers_.erase(server);
+  } else {
+    unreachable_peers_[server].assign(peers.begin(), peers.end());
+  }
+}
+
 void DestinationChooser::update_candidates() {
+  const auto is_up = [&](ServerId id) {
+    const ManagerState::Server* server = view_.state.find_server(id);
+    return server != nullptr && server->record->state() == proto::UP;
+  };
+  partitioned_servers_.clear();
+  for (const auto& [prober, peers] : unreachable_peers_) {
+    for (const ServerId peer : peers) {
+      if (is_up(prober) && is_up(peer)) partitioned_servers_.insert({prober, peer});
+    }
+  }
   stable_drives_ = select_stable_drives(view_.state, view_.topology.up_drives, kMaxDestinationDowntimeScore);
   slow_drives_ = select_slow_drives(view_.topology.up_drives, bandwidths_);
   std::erase_if(stable_drives_, [&](DriveId drive) { return slow_drives_.contains(drive); });
@@ -121,11 +139,23 @@ Destinations DestinationChooser::choose_destinations(GroupId group, const TaskGo
 }
 
 void DestinationChooser::choose_random_worker(GroupId group, Destinations& destinations) const {
+  choose_worker(group, /*excluded_servers=*/{}, destinations);
+}
+
+void DestinationChooser::avoid_partitioned_worker(GroupId group, Destinations& destinations) const {
+  if (partitioned_servers_.contains(view_.state.get_drive(destinations.front().drive_id()).record->server_id()))
+    choose_worker(group, partitioned_servers_, destinations);
+}
+
+void DestinationChooser::choose_worker(GroupId group, const std::set<ServerId>& excluded_servers,
+                                       Destinations& destinations) const {
   const std::vector<DriveId> members = list_future_members(*view_.state.get_group(group).record, destinations);
   std::vector<uint32_t> slots;
   for (uint32_t slot = 0; slot < members.size(); ++slot) {
-    if (view_.state.get_drive(members[slot]).is_up()) slots.push_back(slot);
+    const ManagerState::Drive& drive = view_.state.get_drive(members[slot]);
+    if (drive.is_up() && !excluded_servers.contains(drive.record->server_id())) slots.push_back(slot);
   }
+  if (slots.empty()) return;
   const uint32_t worker_slot = slots.at(get_random()() % slots.size());
   set_worker(make_assignment(worker_slot, members[worker_slot]), destinations);
 }

@@ -17,6 +17,8 @@ class DestinationChooser {
 
   // Takes the measured bytes per second from a heartbeat, or 0 if they are unknown.
   void observe_bandwidth(DriveId drive, uint64_t bandwidth) { bandwidths_[drive] = bandwidth; }
+  // Takes the servers that `server` probes in vain, from its heartbeat.
+  void observe_unreachable_peers(ServerId server, std::span<const ServerId> peers);
   // Call it before each round of choices.
   void update_candidates();
 
@@ -30,6 +32,8 @@ class DestinationChooser {
   // Puts any reachable slot first in `destinations`, so that a task which keeps failing also runs on other servers than
   // those that it writes to. Their links to the members may be down.
   void choose_random_worker(GroupId group, Destinations& destinations) const;
+  // If the worker's server has a broken link, puts a slot first in `destinations` whose server has none.
+  void avoid_partitioned_worker(GroupId group, Destinations& destinations) const;
   // Puts the worker of the running task first in `destinations`, so that the next task resumes its transfers. Returns
   // false if that worker was interrupted itself, or has no slot.
   bool keep_worker(GroupId group, Destinations& destinations) const;
@@ -53,6 +57,8 @@ class DestinationChooser {
 
   // Releases the group's load, and returns a charge with the readers that decoding `replaced_slots` would have.
   Charge& reset_charge(GroupId group, SlotMask replaced_slots);
+  // Puts a random reachable slot first in `destinations`, unless all are on `excluded_servers`.
+  void choose_worker(GroupId group, const std::set<ServerId>& excluded_servers, Destinations& destinations) const;
   std::vector<DriveId> sample_stable_drives(std::span<const DriveId> other_members) const;
   std::optional<DriveId> choose_drive(GroupId group, uint32_t slot, std::span<const DriveId> other_members,
                                       const Destinations& avoided, const Destinations& prepared);
@@ -63,7 +69,9 @@ class DestinationChooser {
   placement::RebuildLoad repair_load_;
   std::map<DriveId, uint64_t> bandwidths_;
   std::set<DriveId> slow_drives_;
-  std::vector<DriveId> stable_drives_;  // Without the slow ones.
+  std::map<ServerId, std::vector<ServerId>> unreachable_peers_;  // By prober. No list is empty.
+  std::set<ServerId> partitioned_servers_;  // The ends of the broken links between servers that are up.
+  std::vector<DriveId> stable_drives_;      // Without the slow ones.
   std::vector<std::vector<DriveId>> stable_drives_by_server_;
   std::map<GroupId, Charge> charges_;
   std::map<DriveId, int64_t> reserved_bytes_;  // The space that unfinished tasks will take.

@@ -33,6 +33,9 @@ class RebuildPlanner {
   void observe_result(proto::GroupTaskResult result);
   void observe_progress(const proto::TaskProgress& progress);
   void observe_bandwidth(DriveId drive, uint64_t bandwidth) { chooser_.observe_bandwidth(drive, bandwidth); }
+  void observe_unreachable_peers(ServerId server, std::span<const ServerId> peers) {
+    chooser_.observe_unreachable_peers(server, peers);
+  }
 
   // The monitor must be current, and `update` must be applied before the next call.
   void plan_changes(UsageState usage_state, StateUpdate& update);

@@ -544,3 +544,13 @@ def test_flapping_makes_slow_survivors_write_the_data_at_most_once(prepare_clust
     cluster.wait_until_healthy()
     written_bytes = sum(server["rebuild_write_bytes"] for server in cluster.get_status()["servers"])
     assert written_bytes <= status["servers"][victim]["used_raw_bytes"]
+
+
+def test_a_majority_of_silent_servers_is_down_after_2_seconds(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=1", servers=24, drive_size="64MiB")
+    server_ids = sorted(set(range(24)) - set(cluster.list_leaders_first()))
+    for server_id in server_ids:
+        cluster.signal_server(server_id, signal.SIGSTOP)
+    time.sleep(4)
+    assert sum(server["state"] == "down" for server in cluster.get_status()["servers"]) == len(server_ids)

@@ -153,18 +153,6 @@ def test_a_listing_of_files_that_are_being_written_takes_at_most_5_seconds(prepa
         assert duration < 5
 
 
-@mark_known_issue("when most servers hang at once, the status shows them as up for 10 s instead of 2 s", is_race=True)
-def test_a_majority_of_silent_servers_is_down_after_2_seconds(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create("--set", "metadata.shards=1", servers=24, drive_size="64MiB")
-    server_ids = sorted(set(range(24)) - set(cluster.list_leaders_first()))
-    for server_id in server_ids:
-        cluster.signal_server(server_id, signal.SIGSTOP)
-    time.sleep(4)
-    with expect_known_failure():
-        assert sum(server["state"] == "down" for server in cluster.get_status()["servers"]) == len(server_ids)
-
-
 @mark_known_issue("after a backup, the stripes that compaction has replaced stay although their file is deleted")
 def test_a_deleted_file_frees_its_space_after_a_backup_and_a_compaction(cluster):
     cluster.run_client_command("config set", "compaction.quiet_period", "1h")

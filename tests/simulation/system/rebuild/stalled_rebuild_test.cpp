@@ -155,6 +155,37 @@ TEST(StalledRebuildTest, ARebuildEndsAlthoughADestinationOfEveryTaskKeepsRestart
 }
 
 // The parameter is the seed.
+class PartitionedRebuildTest : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PartitionedRebuildTest, testing::Values(1, 2, 3));
+
+// The first two of four racks cannot reach each other, so their servers reach too few members of most groups.
+TEST_P(PartitionedRebuildTest, ACutBetweenTwoRacksDoesNotDelayARebuild) {
+  constexpr ServerId kRackCount = 4;
+  constexpr ServerId kServerCount = 16;
+  OperationsFixture fixture({.seed = GetParam(),
+                             .server_count = kServerCount,
+                             .placement_rack_count = kRackCount,
+                             .settings = {{"layout.max_pieces_per_rack", "2"}, {"metadata.shards", "1"}}});
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.write_files(100, kMiB);
+  for (ServerId first = 0; first < kServerCount; first += kRackCount) {
+    for (ServerId second = 1; second < kServerCount; second += kRackCount) {
+      cluster.get_simulator().set_link_blocked(cluster.get_server(first).host, cluster.get_server(second).host, true);
+      cluster.get_simulator().set_link_blocked(cluster.get_server(second).host, cluster.get_server(first).host, true);
+    }
+  }
+  fixture.run_for(15s);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  cluster.wipe_server(kServerCount - 4);
+  ASSERT_TRUE(cluster.wait_for_server_state(kServerCount - 4, proto::OUT));
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  ASSERT_TRUE(cluster.wait_for_status([](const auto& status) { return status.one_piece_lost_count() == 0; }, 5min));
+  EXPECT_LT(to_seconds(cluster.get_simulator().get_time() - start_time), 2);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_TRUE(fixture.list_unreadable_files().empty());
+}
+
 class InterruptedRebuildTest : public testing::TestWithParam<uint64_t> {};
 
 INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedRebuildTest, testing::Values(2, 3));
