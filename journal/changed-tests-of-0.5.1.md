@@ -5,7 +5,7 @@ A developer (a model) who had not written the change read each, except the last 
 | Test | Change | Verdict |
 | --- | --- | --- |
 | `UrgentRebuildTest`, `DeferredStripeTest`, `test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down` | The assertions of 0.4.1 are back | Restored |
-| `ExcessLossTest.CountsLostStripes…` | Also checks the count of stripes, within 5 s | Stricter than in 0.5.0. The text of 0.4.1 checks it at once, and still fails: the count is right after 2.5 s. |
+| `ExcessLossTest.CountsLostStripes…` | Also checks the count of stripes, within 5 s | Stricter than in 0.5.0. It checks the count at once again [since 0.5.2](bugs/stripe-count-lags-suspended-deletions.md). |
 | `LaggingMemberTest` | Covers the manager too, and then restores | Stricter |
 | `test_a_drive_file_that_is_truncated_during_writes_returns` | Writes until the drive is back, on five servers instead of six | Stricter about the reformat and the size. The change had dropped the limit of 15 s, which the reader restored. |
 | `test_a_process_with_its_own_descriptor_of_a_file_with_a_lost_lock…` | Had asserted E8. Three tests replace it. | Right, and they still require that each holder fails |

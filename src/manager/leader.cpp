@@ -183,12 +183,26 @@ Task<> Leader::probe_previous_leader() {
 }
 
 // A failure that takes longer may come from a saturated link.
-Task<> Leader::probe_late_server(ServerId id) {
-  const TimePoint start_time = get_time();
+Task<bool> Leader::is_connection_refused(ServerId id) {
   const std::optional<bool> is_listening =
       co_await run_with_deadline(cluster_.get_endpoint().probe_listener(state_.find_server(id)->record->address()),
-                                 start_time + timeouts::kStallTimeout);
-  if (is_listening == false) controller_.get_detector().record_refusal(id, start_time);
+                                 get_time() + timeouts::kStallTimeout);
+  co_return is_listening == false;
+}
+
+Task<> Leader::probe_late_server(ServerId id) {
+  const TimePoint start_time = get_time();
+  if (co_await is_connection_refused(id)) controller_.get_detector().record_refusal(id, start_time);
+}
+
+bool Leader::may_predate_silence(const proto::Heartbeat::Request& heartbeat) {
+  const ManagerState::Server* server = state_.find_server(heartbeat.server().id());
+  if (server == nullptr || server->record->state() == proto::UP || server->state.is_unreachable() ||
+      server->state.incarnation() != heartbeat.incarnation() || heartbeat.unanswered_count() > 0) {
+    return false;
+  }
+  const proto::Heartbeat::Request* previous = controller_.get_membership().find_heartbeat(heartbeat.server().id());
+  return previous == nullptr || previous->unanswered_count() == 0 || previous->sequence() == heartbeat.sequence();
 }
 
 Task<bool> Leader::wait_until(std::function<bool()> predicate, TimePoint deadline) {
@@ -218,6 +232,9 @@ void Leader::record_refusal(const proto::ServerRecord& server, const Status& cau
 }
 
 Leader::Answer<proto::Heartbeat> Leader::handle(proto::Heartbeat::Request request) {
+  // The kernel of a dead process retransmits its last heartbeat. A live process returns with its next one.
+  if (may_predate_silence(request) && co_await is_connection_refused(request.server().id()))
+    request.set_unanswered_count(1);
   if (const auto incarnation = controller_.get_membership().find_other_incarnation(request)) {
     proto::Heartbeat::Response challenge;
     challenge.set_other_incarnation(*incarnation);
@@ -429,8 +446,9 @@ Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::
     status.set_unavailable_count(status.unavailable_count() + lost_count);
     status.set_health(proto::GetClusterStatus::UNAVAILABLE);
   }
-  if (status.is_counting_stripes() || controller_.get_reports().has_backlog()) {
-    // The reports of the groups without a loss lag, but the shards know the total.
+  if (status.is_counting_stripes() || controller_.get_reports().has_backlog() ||
+      !has_deletion_quorum_up(state_.get_map())) {
+    // The reports of the groups without a loss lag, like those of deletions that wait. The shards know the total.
     status.set_stripe_count(
         std::max(statistics.stripe_count(),
                  status.one_piece_lost_count() + status.two_pieces_lost_count() + status.unavailable_count()));

@@ -83,7 +83,10 @@ class Leader {
   Task<> commit_credential(proto::CredentialRecord credential, std::string change);
   Task<> expire_credentials();
   Task<> probe_previous_leader();
+  Task<bool> is_connection_refused(ServerId id);
   Task<> probe_late_server(ServerId id);
+  // True if `heartbeat` alone would bring its process back, although it may have been sent before the silence.
+  bool may_predate_silence(const proto::Heartbeat::Request& heartbeat);
   // Like Replica::confirm_leadership(), but a confirmation that has just ended counts too.
   Task<Status> confirm_recent_leadership();
   Status check_cluster_size(uint32_t server_count, const ClusterSettings& settings) const;

@@ -45,8 +45,7 @@ TEST_F(ExcessLossTest, CountsLostStripesRebuildsTheOthersAndIsHealthyOnceTheyAre
 
   remove_files(lost_files);
   EXPECT_TRUE(cluster.wait_until_healthy(30s));
-  const size_t file_count = kFileCount - lost_files.size();
-  EXPECT_TRUE(cluster.wait_for_status([&](const auto& current) { return current.stripe_count() == file_count; }, 5s));
+  EXPECT_EQ(get_status().stripe_count(), kFileCount - lost_files.size());
 
   // Three silent servers may run a later generation, so the replaced stripes stay until one of them is removed.
   EXPECT_NE(get_status().deletion_suspension(), "");

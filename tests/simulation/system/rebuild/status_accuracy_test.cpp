@@ -110,6 +110,24 @@ TEST(RetiredGroupStatusTest, ANewLeaderReportsTheStripesThatItsPredecessorFoundI
   EXPECT_TRUE(cluster.wait_until_healthy(10min));
 }
 
+TEST(DelayedHeartbeatTest, ItDoesNotBringADeadServerBack) {
+  constexpr ServerId kDeadServer = 11;
+  SimulatedCluster cluster;
+  cluster.crash_server(kDeadServer);
+  ASSERT_TRUE(cluster.wait_for_server_state(kDeadServer, proto::DOWN));
+  proto::Heartbeat::Request heartbeat;
+  *heartbeat.mutable_server() = cluster.get_server(kDeadServer).record;
+  heartbeat.set_incarnation(cluster.get_status()->servers(kDeadServer).incarnation());
+  heartbeat.set_max_feature_level(kMaxFeatureLevel.number);
+  heartbeat.set_sequence(1000);
+  SimulatedClient& sender = cluster.get_administrator();
+  for (int copy = 0; copy < 2; ++copy) {
+    const auto send = [&] { return sender.cluster->call_leader<proto::Heartbeat>(kManagerRaftGroup, heartbeat, 5s); };
+    ASSERT_EQ(cluster.run(sender, send).get_status().get_message(), "");
+    EXPECT_FALSE(cluster.wait_for_server_state(kDeadServer, proto::UP, 1s));
+  }
+}
+
 TEST(SilentMajorityTest, TheClusterIsNotHealthyAfterTheDownTimeout) {
   OperationsFixture fixture({.server_count = 24, .settings = {{"metadata.shards", "1"}}});
   SimulatedCluster& cluster = fixture.cluster;
@@ -124,6 +142,13 @@ TEST(SilentMajorityTest, TheClusterIsNotHealthyAfterTheDownTimeout) {
   fixture.run_for(2500ms);
   EXPECT_NE(fixture.get_status().health(), ClusterStatus::HEALTHY);
   EXPECT_TRUE(fixture.get_status().is_counting_stripes());
+  const ClusterStatus::Response later_status = fixture.get_status();
+  for (const ClusterStatus::Server& server : later_status.servers()) {
+    const proto::Availability state =
+        std::ranges::count(silent_servers, server.record().id()) > 0 ? proto::DOWN : proto::UP;
+    EXPECT_EQ(server.record().state(), state) << server.record().id();
+    EXPECT_EQ(server.drives(0).state(), state) << server.record().id();
+  }
   for (const ServerId id : silent_servers) cluster.get_server(id).process->resume();
   EXPECT_TRUE(cluster.wait_until_healthy(2s));
   EXPECT_EQ(fixture.get_status().map_epoch(), status.map_epoch());
