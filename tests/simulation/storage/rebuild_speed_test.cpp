@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -137,6 +138,14 @@ TEST(RebuildSpeedTest, IsNearTheLimitWithoutReaders) { expect_limit_ratio({}); }
 TEST(RebuildSpeedTest, IsNearTheLimitWithReadersAtHalfTheBandwidth) { expect_limit_ratio({.reader_share = 0.5}); }
 TEST(RebuildSpeedTest, IsNearTheLimitWithOneSlowSurvivor) {
   expect_limit_ratio({.reader_share = 0.2, .slow_drive_factor = 10});
+}
+
+TEST(RebuildSpeedKnownIssueTest, IsNearTheLimitWithOneSlowSurvivorOfEleven) {
+  const double ratio =
+      RebuildBenchmark({.server_count = 12, .group_count = 110, .reader_share = 0.2, .slow_drive_factor = 10})
+          .measure_limit_ratio();
+  fmt::print("limit ratio {:.3f}\n", ratio);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(ratio, 1.2), "ratio");
 }
 
 // The full-size run needs about 25 GiB of memory.
