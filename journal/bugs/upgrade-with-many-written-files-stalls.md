@@ -5,5 +5,5 @@
 - **Cause.** The new program raises the kernel's size of each such file. Each of those jobs was polled every 200 µs, also while it was queued, so the event loop hardly answered the running ones.
 - **Fix.** The interval grows while a job is queued. That `stat` then took 4 s, and consecutive upgrades succeeded.
 - **Cost.** A job that blocks on a page is noticed later, by at most a quarter of its time in the queue.
-- **Test.** `test_an_upgrade_with_many_written_files_costs_less_than_writing_them`.
+- **Test.** `test_upgrades_with_many_open_files_are_quick`.
 - **Open.** The queue is first in, first out. Upgrades beside writes and punches from two mounts did not time out in 8 attempts.

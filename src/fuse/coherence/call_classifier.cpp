@@ -101,7 +101,7 @@ std::optional<Remainder> find_remainder(const Transfer& transfer, const Transfer
   if (sent_length > length) return std::nullopt;
   uint64_t remaining_length = length - sent_length;
   if (transfer.is_write && remaining_length > 0) {
-    const uint64_t size_limit = get_file_size_limit(transfer.thread_id).value_or(UINT64_MAX);
+    const uint64_t size_limit = get_write_limit(transfer);
     if (size_limit >= transfer.get_end())
       remaining_length = std::min(remaining_length, size_limit - transfer.get_end());
   }
@@ -180,6 +180,15 @@ Task<bool> is_in_call(uint64_t thread_id, std::span<const int64_t> numbers, Sema
 }
 
 }  // namespace
+
+uint64_t get_write_limit(const Transfer& transfer) {
+  const uint64_t limit = get_file_size_limit(transfer.thread_id).value_or(UINT64_MAX);
+#ifdef __x86_64__
+  constexpr int kLargeFileFlag = 0100000;  // The kernel's O_LARGEFILE, which only a 32-bit program can omit.
+  if ((transfer.flags & kLargeFileFlag) == 0) return std::min<uint64_t>(limit, INT32_MAX);
+#endif
+  return limit;
+}
 
 Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers) {
   if (transfer.call) co_return *transfer.call;

@@ -42,6 +42,8 @@ Task<std::invoke_result_t<Function>> run_on_worker(Semaphore& workers, Function 
   co_return std::move(*result).value();
 }
 
+// Returns the file offset at which the kernel ends the write call of `transfer`.
+uint64_t get_write_limit(const Transfer& transfer);
 // Returns the call in which the thread of `transfer` sleeps. Unless it `expects_sleep`, it hardly waits with O_DIRECT.
 Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers);
 // Returns the call of a thread that has sent a synchronous request, if it can be inspected.

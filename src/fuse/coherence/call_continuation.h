@@ -13,7 +13,7 @@ struct SplicedBytes {
     kUnknown,         // The thread is runnable, or in another call.
     kWaitingForLock,  // The kernel checks for a signal before that wait, and not after it.
     kWaitingForData,  // A signal or a truncation of the source can still end the call.
-    kSignalled,       // Like kWaitingForData, with a pending signal.
+    kMayHaveEnded,    // Like kWaitingForData, with a pending signal or an unknown length.
   };
 
   Buffer bytes;

@@ -91,6 +91,7 @@ Task<> RaisedSizes::correct_sizes() {
   while (!uncorrected_inodes_.empty()) {
     co_await file_system_.correct_known_size(uncorrected_inodes_.extract(uncorrected_inodes_.begin()).value());
     co_await yield_if_due();
+    while (are_corrections_suspended_) co_await sleep_for(kPollInterval);
   }
   if (--correction_task_count_ == 0) header_.corrected_raise_count = recorded_raise_count_;
 }

@@ -33,6 +33,8 @@ class RaisedSizes {
   bool may_be_raised(InodeId inode) const;
   // Returns a task that runs `operation` once each size that the supervisor has raised counts as unknown.
   Task<Status> run_after_check(Task<Status> operation);
+  // For an upgrade, whose new program repeats the corrections of the files that are not in use.
+  void set_corrections_suspended(bool is_suspended) { are_corrections_suspended_ = is_suspended; }
 
  private:
   struct HandleCounts {
@@ -55,6 +57,7 @@ class RaisedSizes {
   PageCache& pages_;
   CachedSizes& sizes_;
   bool is_started_ = false;
+  bool are_corrections_suspended_ = false;
   uint64_t recorded_raise_count_ = header_.corrected_raise_count;
   std::set<InodeId> uncorrected_inodes_;
   size_t correction_task_count_ = 0;

@@ -70,7 +70,7 @@ std::optional<SplicePosition> find_position(const Transfer& transfer, std::optio
   const uint64_t max_length = declined_copy->get_length();
   // The kernel shortens a call to MAX_RW_COUNT and to the file size limit.
   const uint64_t end = std::min(*target_start + std::min<uint64_t>(max_length, align_down(INT_MAX, getpagesize())),
-                                get_file_size_limit(thread_id).value_or(UINT64_MAX));
+                                get_write_limit(transfer));
   if (end < transfer.get_end()) return std::nullopt;
   // The rest of the block can be source bytes that the kernel has yet to read, also through another mount.
   if (file->stx_ino == to_inode_number(transfer.inode) &&
@@ -146,7 +146,9 @@ Task<std::optional<SplicedBytes>> read_next_spliced_bytes(FileSystem& file_syste
     const bool is_signalled = has_pending_signal(transfer.thread_id);
     if (find_position(transfer, declined_copy, device) != position) return kUnknown;
     if (waits_for_lock) return kWaitingForLock;
-    return is_signalled ? kSignalled : kWaitingForData;
+    // The kernel has cut a copy from another mount at a size that no request has shown.
+    const bool has_unknown_length = position->ends_at_source_size && !position->source_inode;
+    return is_signalled || has_unknown_length ? kMayHaveEnded : kWaitingForData;
   };
   co_return SplicedBytes{Buffer::copy_from(data.get_string_view().substr(index, length)), inspect_call};
 }

@@ -573,9 +573,9 @@ Task<bool> SplitIoTracker::complete_block_of_blocked_copy(Key key, uint64_t requ
   if (split == nullptr || state == kUnknown) co_return false;
   const Duration contended_duration = split->range_lock.get_contended_duration();
   // The wait for its own page can precede the kernel's check for a signal.
-  if (state == kSignalled && blocks_own_page) co_return false;
+  if (state == kMayHaveEnded && blocks_own_page) co_return false;
   const Duration max_wait = state == kWaitingForLock || blocks_own_page ? Duration::zero() : kMaxSourceWait;
-  if (split->range_lock.is_active() && state != kSignalled && (must_unlock || contended_duration > max_wait)) {
+  if (split->range_lock.is_active() && state != kMayHaveEnded && (must_unlock || contended_duration > max_wait)) {
     split->write_ahead(next.bytes);
   }
   co_return split->range_lock.is_active() ? !must_unlock && contended_duration <= kMaxSourceWait

@@ -41,9 +41,12 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
   }
 
   static std::shared_ptr<void> suspend_optional_notifications(RequestServer& server) {
-    CachedSizes& sizes = server.state_.value().sizes;
-    sizes.set_pruning_suspended(true);
-    return {nullptr, [&sizes](void*) { sizes.set_pruning_suspended(false); }};
+    const auto set_suspended = [&state = server.state_.value()](bool is_suspended) {
+      state.sizes.set_pruning_suspended(is_suspended);
+      state.raised_sizes.set_corrections_suspended(is_suspended);
+    };
+    set_suspended(true);
+    return {nullptr, [set_suspended](void*) { set_suspended(false); }};
   }
 
   static void recover_from_crash(RequestServer& server, const SupervisorMemory& page_records) {

@@ -45,6 +45,15 @@ def test_a_stalled_write_of_small_vectors_tears_no_block(cluster, mounts, proces
         assert os.pread(reader, 2 * size, block_offset) == b"n" * size
 
 
+def test_a_write_without_the_large_file_flag_ends_at_its_count(cluster, process):
+    path, limit, count = cluster.mount() / "file", 2**31 - 1, 1000
+    path.touch()
+    descriptor = process.call("open", bytes(path), os.O_WRONLY | os.O_DIRECT)
+    vector = process.store_bytes(struct.pack("II", process.store_bytes(b"n" * BLOCK_SIZE), BLOCK_SIZE))
+    assert process.call("pwritev", descriptor, vector, 1, limit - count, 0) == count
+    assert path.stat().st_size == limit
+
+
 def test_a_truncation_to_the_current_size_changes_the_modification_time(cluster, process):
     path = cluster.mount() / "file"
     path.write_bytes(b"data")

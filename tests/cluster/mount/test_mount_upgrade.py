@@ -364,30 +364,50 @@ def get_processor_time(process_id):
     return int(fields[11]) + int(fields[12])
 
 
-def test_an_upgrade_with_many_written_files_costs_less_than_writing_them(cluster):
-    mount, process_count, file_count = cluster.mount(), 16, 800
-    process_id, barrier = cluster.mount_processes[mount].pid, multiprocessing.Barrier(process_count + 1, timeout=300)
+def call_with_many_open_files(function, mount, is_writing):
+    """Calls `function` while other processes have 12,800 files of one byte open. Returns once they have checked one."""
+    process_count, file_count = 16, 800
+    barrier = multiprocessing.Barrier(process_count + 1, timeout=300)
 
     def keep_files_open(index):
-        (mount / str(index)).mkdir()
-        descriptors = [os.open(mount / f"{index}/{name}", os.O_CREAT | os.O_WRONLY) for name in range(file_count)]
-        for descriptor in descriptors:
-            os.write(descriptor, b"x")
-        for descriptor in descriptors:
-            os.fsync(descriptor)
+        (mount / str(index)).mkdir(exist_ok=True)
+        flags = os.O_CREAT | os.O_WRONLY if is_writing else os.O_RDONLY
+        descriptors = [os.open(mount / f"{index}/{name}", flags) for name in range(file_count)]
+        if is_writing:
+            for descriptor in descriptors:
+                os.write(descriptor, b"x")
+            for descriptor in descriptors:
+                os.fsync(descriptor)
         barrier.wait()
         barrier.wait()
-        assert os.fstat(descriptors[-1]).st_size == 1
+        assert os.lseek(descriptors[-1], 0, os.SEEK_END) == 1
 
-    def measure_upgrade():
+    def call_function():
         barrier.wait()
         try:
-            writing_time = get_processor_time(process_id)
-            upgrade_mount(mount)
+            return function()
         finally:
             barrier.wait()
-        return writing_time
 
     calls = [functools.partial(keep_files_open, index) for index in range(process_count)]
-    writing_time, *_ = run_in_children(lambda function: function(), zip([measure_upgrade, *calls]))
+    return run_in_children(lambda call: call(), zip([call_function, *calls]))[0]
+
+
+def test_upgrades_with_many_open_files_are_quick(cluster):
+    mount = cluster.mount()
+    process_id = cluster.mount_processes[mount].pid
+
+    def measure_and_upgrade():
+        writing_time = get_processor_time(process_id)
+        upgrade_mount(mount)
+        return writing_time
+
+    def pause_and_upgrade():
+        os.kill(process_id, signal.SIGSTOP)
+        time.sleep(2.2)  # The supervisor raises the sizes.
+        os.kill(process_id, signal.SIGCONT)
+        upgrade_mount(mount)
+
+    writing_time = call_with_many_open_files(measure_and_upgrade, mount, is_writing=True)
     assert get_processor_time(process_id) - writing_time < writing_time
+    call_with_many_open_files(pause_and_upgrade, mount, is_writing=False)

@@ -495,6 +495,34 @@ def test_a_copy_of_a_growing_file_writes_only_its_count(cluster, paths):
 
 
 @requires_root
+def test_a_copy_of_a_growing_file_on_another_mount_writes_only_its_count(paths):
+    source_path = paths[1].with_name("source")
+
+    def copy_sources():
+        for _ in repeat_for(4):
+            source_path.write_bytes(b"n" * 32 * BLOCK_SIZE)
+            with (
+                open_descriptor(source_path, os.O_RDWR | os.O_APPEND) as source,
+                open_descriptor(paths[0], os.O_WRONLY) as target,
+                concurrent.futures.ThreadPoolExecutor() as pool,
+            ):
+                os.write(target, b"o" * MIB)
+                copy = pool.submit(copy_with_copy_file_range, source, target, FILE_SIZE)
+                for _ in range(8):
+                    time.sleep(0.001)
+                    os.write(source, b"n" * BLOCK_SIZE)
+                assert copy.result() == paths[0].read_bytes().count(b"n")
+
+    def load_pages():
+        with open(paths[0], "rb") as file, mmap.mmap(file.fileno(), MIB, prot=mmap.PROT_READ) as mapping:
+            for _ in repeat_for(4):
+                mapping[:]
+                time.sleep(0.001)
+
+    run_in_children(lambda function: function(), zip([copy_sources, load_pages]))
+
+
+@requires_root
 @pytest.mark.parametrize("is_target_mapped", [False, True])
 def test_a_copy_that_a_signal_ends_writes_only_its_count(cluster, paths, tmp_path, request, is_target_mapped):
     (tmp_path / "source").write_bytes(b"n" * MIB)
