@@ -12,5 +12,6 @@
 - **Cost.** A READ does not tell a load from a store, so on a full cluster loads raise `SIGBUS` too in a mapping of an `O_RDWR` descriptor. The first fault asks the manager for credit. After an upgrade, the earlier program's credit lapses only after 25 s.
 - **Second fix.** The reservation ends at 1 GiB for each mount, because the kernel reports no eviction, and pages that are read while the manager does not answer for 0.5 s have none. Their write-backs still failed, or waited
   for credit until the shard fenced the mount. Now no write-back fails or waits for over 1.5 s: it is stored without credit. Unlike in the dropped patch, that is bounded, because the mount then drops its writable pages, and after 16 MiB reads none without credit.
+  A tester (a model) found how such pages arise with a running manager: while a write waits for space, the client's calls are up to 1 s apart. A read that times out on exhausted space therefore now waits for an answer.
   If the drives refuse those stripes, the stores stay buffered like other writes.
 - **Test.** `test_full_cluster_stores.py`, `StoreCreditTest.AStoreToAPageThatWasReadWithoutAManagerSurvivesInAFullCluster`.

@@ -4,7 +4,7 @@
 - **Symptom.** A mount is stopped, and another appends to a file that it has open. `io_submit`, `sendfile` and `copy_file_range` at the old end returned 0.
 - **Cause.** The kernel compares their offset with its cached size, and sends no request. The supervisor dropped only the pages.
 - **Fix.** The supervisor then raises that size to 2^62, so the calls send requests. A counter in the shared memory makes the mount lower the size before it serves any later request.
-- **Cost.** `FIONREAD` is meaningless during the pause. Afterwards the mount checks the size of each file that is open only for reading. By reading, a thread that gets no processor from the reply to its `SEEK_END` until the supervisor acts, at least 0.2 s later, gets 2^62.
+- **Cost.** `statx` with `AT_STATX_DONT_SYNC` [shows that size](paused-mount-gives-huge-size.md) during the pause. Afterwards the mount checks the size of each file that is open only for reading. By reading, a thread that gets no processor from the reply to its `SEEK_END` until the supervisor acts, at least 0.2 s later, gets 2^62.
 - **Regressions**, found by the testers of the fix (models). A successor lowered the size to the old one in its log, so it now asks the shard first. Correcting 45,000 files at once delayed calls by 28 s, and by 0.1 s with four at a time.
   A detached mount could not lower the size of a file that was only mapped, so its supervisor raises none.
 - **Tests.** `tests/cluster/mount/test_paused_mounts.py`.

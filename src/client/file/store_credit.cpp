@@ -33,7 +33,8 @@ Task<Result<StoreCredit::Increment>> StoreCredit::reserve_for_read(uint64_t leng
     if (reserved_length_ >= kMaxReservedLength) co_return Increment();
     const std::optional<Status> status = co_await try_reserve(increment);
     if (status && status->is_ok()) co_return increment;
-    const bool is_full = status && status->get_code() == ErrorCode::kNoSpace;
+    // Calls to the manager are up to 1 s apart while a write waits for space.
+    const bool is_full = status ? status->get_code() == ErrorCode::kNoSpace : scheduler_.is_space_exhausted();
     if (!is_full && overdrawn_length_ < kMaxUnreservedLength) co_return Increment();
     is_unreserved_load = is_full && co_await may_load();
   }

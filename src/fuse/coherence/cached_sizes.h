@@ -29,6 +29,8 @@ class CachedSizes {
         notifier_(notifier),
         page_discards_(notifier, file_system.get_restart_log()) {}
 
+  // The optional `listener` gets each size just before the kernel does.
+  void set_size_listener(std::function<void(InodeId, uint64_t)> listener) { size_listener_ = std::move(listener); }
   // Returns the size that the kernel should have, if the file is open.
   std::optional<uint64_t> get_size(InodeId inode) const { return file_system_.get_known_size(inode); }
   // Differs from get_size() while reads through the page cache depend on an earlier size.
@@ -238,6 +240,7 @@ class CachedSizes {
   std::unordered_map<pid_t, InodeId> replied_inodes_;  // By thread, from its unversioned reply until its next request.
   std::unordered_map<pid_t, InodeId> unprotected_replies_;  // The same, for all replies about files without a writer.
   std::unordered_map<pid_t, std::weak_ptr<ReadCalls>> reading_threads_;
+  std::function<void(InodeId, uint64_t)> size_listener_;
   PageTruncations page_truncations_;
   PageDiscards page_discards_;
   bool is_pruning_suspended_ = false;

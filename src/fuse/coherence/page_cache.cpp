@@ -27,6 +27,7 @@ PageCache::PageCache(FileSystem& file_system, Channel& channel, KernelNotifier& 
       cached_reads_(file_system, sizes),
       records_(std::move(memory)) {
   file_system.set_kernel_cache(this);
+  sizes.set_size_listener(std::bind_front(&PageRecords::set_size, &records_));
   tasks_.spawn(publish_deadlines_periodically());
 }
 

@@ -18,7 +18,10 @@ class PageCache : public KernelCache {
             std::unique_ptr<SupervisorMemory> memory);
   PageCache(const PageCache&) = delete;
   PageCache& operator=(const PageCache&) = delete;
-  ~PageCache() override { file_system_.set_kernel_cache(nullptr); }
+  ~PageCache() override {
+    file_system_.set_kernel_cache(nullptr);
+    sizes_.set_size_listener({});
+  }
 
   Task<Result<BufferChain>> read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length, pid_t thread,
                                  Caller caller);
@@ -70,7 +73,10 @@ class PageCache : public KernelCache {
   void record_absent_pages(InodeId inode, Range range) override { records_.remove_pages(inode, range); }
 
   // Tells the supervisor whether it may raise the cached size of `inode`.
-  void set_read_only(InodeId inode, bool is_read_only) { records_.set_read_only(inode, is_read_only); }
+  void set_read_only(InodeId inode, bool is_read_only) {
+    records_.set_read_only(inode, is_read_only);
+    records_.set_size(inode, sizes_.get_target_size(inode).value_or(0));
+  }
   // Tells the supervisor whether the kernel may have attributes of the directory `node` with a timeout.
   void set_directory_cached(uint64_t node, bool is_cached) {
     records_.set_directory_cached(node, is_cached);

@@ -20,6 +20,11 @@ void PageRecords::set_read_only(InodeId inode, bool is_read_only) {
   set_node_record(Kind::kReadOnlyFile, inode, is_read_only);
 }
 
+void PageRecords::set_size(InodeId inode, uint64_t size) {
+  if (const auto entry = node_indexes_.find({Kind::kReadOnlyFile, inode}); entry != node_indexes_.end())
+    memory_->get_records()[entry->second].end = size;
+}
+
 void PageRecords::set_node_record(Kind kind, uint64_t node, bool exists) {
   if (exists) {
     node_indexes_.emplace(std::pair(kind, node), add_record(kind, node, {}));

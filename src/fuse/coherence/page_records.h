@@ -26,6 +26,8 @@ class PageRecords {
   void set_open(InodeId inode, bool is_open);
   void set_directory_cached(uint64_t node, bool is_cached);
   void set_read_only(InodeId inode, bool is_read_only);
+  // Does nothing unless the file is read-only.
+  void set_size(InodeId inode, uint64_t size);
   void add_pages(InodeId inode, Range range, bool is_writable);
   void remove_pages(InodeId inode, Range range);
   // Returns the parts of `range` in which the kernel may have writable pages.

@@ -14,6 +14,9 @@ constexpr Duration kPollInterval = 1ms;
 // A file that is in use is corrected by its own requests.
 constexpr size_t kMaxCorrectionTaskCount = 4;
 
+// FIONREAD returns the low 32 bits of the size minus the file position, so those stay.
+uint64_t get_raised_size(uint64_t size) { return kMaxFileSize - 4 * kGiB + size % (4 * kGiB); }
+
 }  // namespace
 
 // The mount reads a request before it checks the header, and this writes the header before it lists the requests.
@@ -33,7 +36,7 @@ void raise_sizes_of_read_only_files(int device, const SupervisorMemory& records,
     if (!is_read_only(record)) continue;
     const InodeId inode = record.node_id;
     if (is_cancelled()) break;
-    if (!requested_nodes.contains(inode)) raise_cached_size(device, inode, kMaxFileSize);
+    if (!requested_nodes.contains(inode)) raise_cached_size(device, inode, get_raised_size(record.end));
   }
   header.raising_process_id = 0;
 }

@@ -8,7 +8,7 @@
 #include "fuse/restart/restart_memory.h"
 
 // Asynchronous reads and splices report the end of a file at its cached size, without a request. So the supervisor of a
-// paused or dead mount raises that size to kMaxFileSize, and the mount lowers it before it serves the file again.
+// paused or dead mount raises that size to about kMaxFileSize, and the mount lowers it before it serves the file again.
 //
 // An append or a seek would use that size as its offset. So this omits each file that has a writable handle or a
 // request in progress (journal/bugs/paused-mount-gives-false-end.md).

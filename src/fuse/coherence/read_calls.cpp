@@ -152,14 +152,25 @@ Task<> ReadCalls::wait_until_independent_or_blocked(std::function<bool()> may_wa
   }
 }
 
-Task<> ReadCalls::wait_for_young_calls() {
+Task<> ReadCalls::wait_for_young_calls(bool is_append) {
+  const uint64_t check_count = started_check_count_;
   const auto is_young = [this, last_id = last_call_id_](const auto& entry) {
     const Call& call = entry.second;
     return call.id <= last_id && depends_on_size(call, tail_.size) &&
            get_time() < call.start_time + kMaxLocalWriteDelay;
   };
+  const auto may_overtake = [this](const auto& entry) {
+    return entry.second.may_wait_for_lock || !depends_on_size(entry.second, tail_.size);
+  };
   const std::shared_ptr<void> checks = begin_checks();
-  while (std::ranges::any_of(calls_, is_young)) co_await changed_.wait_until(get_time() + kMaxCheckInterval);
+  while (std::ranges::any_of(calls_, is_young)) {
+    co_await changed_.wait_until(get_time() + kMaxCheckInterval);
+    if (is_append && finished_check_number_ > check_count && depends_on_size() &&
+        std::ranges::all_of(calls_, may_overtake)) {
+      is_size_fixed_ = false;
+      co_return;
+    }
+  }
 }
 
 Task<> ReadCalls::remove_ended_calls() {
@@ -226,6 +237,8 @@ Task<bool> ReadCalls::has_call_ended(pid_t thread, Call call, ThreadStatus statu
   if (status.state == kSleeping) co_await channel_.wait_for_queued_requests(inode_);
   current = find_call(thread, call.id);
   if (current == nullptr) co_return true;
+  current->may_wait_for_lock =
+      status.state == kUninterruptible && current->started_request_count == current->finished_request_count;
   if (status.state == kSleeping) co_return current->started_request_count == call.finished_request_count;
   co_return status.state == kRunnable&& cpu_time > get_max_cpu_time(tail_.size);
 }

@@ -63,8 +63,9 @@ class ReadCalls : public std::enable_shared_from_this<ReadCalls> {
   Task<> wait_until_independent(uint64_t size);
   // The same for the tail's size, but it returns once a call sleeps and `may_wait_for_caller` is true.
   Task<> wait_until_independent_or_blocked(std::function<bool()> may_wait_for_caller);
-  // Waits for the calls that read the tail's block, until each has lasted 2 s.
-  Task<> wait_for_young_calls();
+  // Waits for the calls that read the tail's block, until each has lasted 2 s. It is for a write that holds the
+  // inode's lock. If that `is_append`, it changes no byte of the block, so it overtakes the calls that may wait for it.
+  Task<> wait_for_young_calls(bool is_append);
   // Waits briefly until each call has been checked for its end.
   Task<> remove_ended_calls();
 
@@ -82,8 +83,9 @@ class ReadCalls : public std::enable_shared_from_this<ReadCalls> {
     TimePoint start_time = get_time();
     uint64_t end = 0;
     bool has_reply = false;
-    bool has_read_size = false;                // Its thread has slept or computed since the reply.
-    std::optional<uint64_t> read_count;        // get_finished_read_count() during the call.
+    bool has_read_size = false;          // Its thread has slept or computed since the reply.
+    bool may_wait_for_lock = false;      // At the last check, its untraced thread slept as it would in a later call.
+    std::optional<uint64_t> read_count;  // get_finished_read_count() during the call.
     std::optional<Duration> initial_cpu_time;  // Of the thread, when it was first seen runnable.
     uint64_t started_request_count = 0;
     uint64_t finished_request_count = 0;

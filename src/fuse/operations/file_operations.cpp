@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "client/upgrade/restart_log.h"
+#include "common/log.h"
 #include "common/scope_exit.h"
 #include "fuse/coherence/caller.h"
 #include "fuse/coherence/splice_sources.h"
@@ -222,7 +223,10 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   const size_t length = payload.data.size();
   if (file.writepage) {
     request.forbid_cancellation();
-    DCFS_CO_RETURN_IF_ERROR(co_await state_.pages.write_back(inode, file.fh, offset, std::move(payload.data)));
+    const Status status = co_await state_.pages.write_back(inode, file.fh, offset, std::move(payload.data));
+    // The requests of fsync(2), close(2) and syncfs(2) report the loss. The kernel would report it once more.
+    if (!channel_.is_block_mount() || !file_system_.get_inode(file.fh).is_ok()) DCFS_CO_RETURN_IF_ERROR(status);
+    if (!status.is_ok()) DCFS_LOG_WARNING("a write-back failed: {}", status.to_string());
     fuse_reply_write(request.release(), length);
     co_return {};
   }
@@ -285,7 +289,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   if (const auto reads = state_.sizes.find_read_calls(inode); reads && reads->depends_on_size() &&
                                                               reads->get_tail().size < transfer.get_end() &&
                                                               !state_.split_io_tracker.has_split_call(inode)) {
-    co_await reads->wait_for_young_calls();
+    co_await reads->wait_for_young_calls(/*is_append=*/transfer.offset >= reads->get_tail().size);
   }
   co_await state_.sizes.prepare_write_reply(inode, request.get_caller().pid, {transfer.offset, transfer.get_end()},
                                             shrink_count);

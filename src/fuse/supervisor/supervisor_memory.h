@@ -29,7 +29,7 @@ class SupervisorMemory {
 
   enum class RecordKind : uint8_t { kUnused, kOpenFile, kCleanPages, kWritablePages, kDirectory, kReadOnlyFile };
 
-  // The other fields change only while `kind` is kUnused.
+  // The other fields change only while `kind` is kUnused, except that `end` of kReadOnlyFile is the cached size.
   struct Record {
     std::atomic<RecordKind> kind;
     std::atomic<uint64_t> node_id;

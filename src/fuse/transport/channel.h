@@ -62,6 +62,7 @@ class Channel {
   bool can_map_direct_io_files() const { return can_map_direct_io_files_; }
   int get_descriptor() const { return fuse_session_fd(session_); }
   // Null if the kernel sends SYNCFS, or if the mount has no block device.
+  bool is_block_mount() const { return is_block_mount_; }
   SyncDevice* get_sync_device() const { return sync_device_.get(); }
 
   // Reads one request and calls its callback. Returns its size, 0 if there is none, or kNotFound once unmounted.

@@ -6,15 +6,12 @@ import mmap
 import os
 import sqlite3
 import subprocess
-import sys
 import time
 
 import pytest
-from harness import Cluster
 from known_issue import expect_known_failure, mark_known_issue
 from networked_cluster import NetworkedCluster, configure_network
-from test_lock_loss import get_errno, take_lock_during_pause
-from test_mount_restart import crash_and_restart
+from test_lock_loss import take_lock_during_pause
 from test_multi_host import run_ranks
 
 
@@ -70,23 +67,6 @@ def test_three_mounts_commit_25_transactions_a_second_in_wal_mode(cluster):
     rate = sum(run_ranks(measure_rate, mounts * 2))
     with expect_known_failure():
         assert rate >= 25
-
-
-@mark_known_issue("the kernel and the mount each report the failed write-back of lost stores", is_race=True)
-def test_only_the_first_fsync_of_a_new_descriptor_reports_lost_stores(cluster, monkeypatch):
-    monkeypatch.setattr(Cluster, "restarts_mounts", True)
-    path = cluster.mount() / "file"
-    path.write_bytes(b"old")
-    script = "import mmap, os, sys; m = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0); m[0] = 1; print(); input()"
-    with subprocess.Popen([sys.executable, "-uc", script, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
-        job.stdout.readline()
-        crash_and_restart(path.parent)
-        job.kill()
-    with open(path, "rb") as file:
-        errors = [get_errno(os.fsync, file) for _ in range(3)]
-        assert (errors[0], errors[2]) == (errno.EIO, 0) or file.read() != b"old"
-    with expect_known_failure():
-        assert errors[1] == 0
 
 
 @mark_known_issue("a page that could be stored to needs a write lease, which waits for old read leases", is_race=True)

@@ -4,8 +4,9 @@ import mmap
 import os
 import time
 
-from harness import MIB
+from harness import MIB, wait_until
 from known_issue import expect_known_failure, mark_known_issue
+from test_mappings import is_loadable
 
 
 @mark_known_issue("the usage omits stores until the kernel writes them back", is_race=True)
@@ -19,3 +20,19 @@ def test_the_usage_of_a_limited_volume_includes_stores_to_a_mapping(cluster):
             time.sleep(4)
             with expect_known_failure():
                 assert os.statvfs(volume).f_bavail == 0
+
+
+@mark_known_issue("the READ of a load cannot be told from that of a store")
+def test_a_load_from_a_writable_mapping_reads_a_hole_in_a_full_volume(cluster):
+    cluster.run_client_command("volume create", "team")
+    path = cluster.mount() / "team/file"
+    path.write_bytes(bytes(2 * MIB))
+    os.truncate(path, 4 * MIB)
+    cluster.run_client_command("volume set", "team", "--byte-limit", "1MiB")
+    wait_until(lambda: os.statvfs(path).f_bavail == 0)
+    with (
+        open(path, "r+b") as file,
+        mmap.mmap(file.fileno(), MIB, offset=3 * MIB) as mapping,
+        expect_known_failure(),
+    ):
+        assert is_loadable(mapping)

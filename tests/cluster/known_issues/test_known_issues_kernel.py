@@ -32,7 +32,6 @@ from system_calls import (
     try_lock,
 )
 from test_asynchronous_appends import append_beside_sparse_extension
-from test_cached_sizes import get_cached_size
 from test_mapping_races import requires_x86_64
 from test_nested_mounts import send_detached_tree
 from test_split_calls import FILE_SIZE, OFFSET, StallingBuffer, read_blocks
@@ -239,17 +238,18 @@ def test_an_append_with_a_reused_entry_fills_no_hole_that_was_read(cluster, moun
 
 
 @requires_root
-@mark_known_issue("the supervisor of a paused mount raises the size that FIONREAD uses", is_race=True)
-def test_fionread_on_a_paused_mount_gives_the_size_of_an_unchanged_file(cluster):
+@mark_known_issue("the supervisor of a paused mount raises the cached size", is_race=True)
+def test_a_cached_statx_on_a_paused_mount_gives_the_size_of_an_unchanged_file(cluster):
     mount = cluster.mount()
     (mount / "file").write_bytes(b"data")
     with open_descriptor(mount / "file", os.O_RDONLY) as descriptor:
         time.sleep(0.1)
         with cluster.pause_mount(mount):
             time.sleep(2.5)
-            size = get_cached_size(descriptor)
+            status, flags = ctypes.create_string_buffer(256), 0x5000  # AT_EMPTY_PATH | AT_STATX_DONT_SYNC
+            assert LIBC.statx(descriptor, b"", flags, 0, status) == 0
     with expect_known_failure():
-        assert size == 4
+        assert struct.unpack_from("Q", status, 40) == (4,)
 
 
 @requires_root

@@ -311,3 +311,20 @@ def check_reads_while_two_mounts_append_and_shrink(mounts, error_context):
 
     calls = [(function, mount) for function in (change_file, read_file, read_file) for mount in mounts]
     run_in_children(lambda function, mount: function(mount), calls)
+
+
+def test_an_append_does_not_wait_for_an_untraced_reader_that_waits_for_it(cluster):
+    cluster.drop_mount_capabilities("sys_ptrace")
+    path = cluster.mount() / "log"
+    path.touch()
+
+    def read_and_append(letter):
+        with open_descriptor(path, os.O_RDONLY) as reader, open_descriptor(path, os.O_WRONLY | os.O_APPEND) as writer:
+            for _ in range(200):
+                assert b"\0" not in os.read(reader, 65536)
+                os.write(writer, letter * 100)
+
+    start_time = time.monotonic()
+    run_in_children(read_and_append, [(letter,) for letter in (b"a", b"b", b"c", b"d")])
+    assert time.monotonic() - start_time < 20  # Each such wait took 2 s.
+    assert path.stat().st_size == 4 * 200 * 100

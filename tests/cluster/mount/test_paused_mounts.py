@@ -111,3 +111,18 @@ def test_a_successor_lowers_a_raised_size_to_the_present_one(cluster, monkeypatc
             crash_and_restart(second)
         assert {call.result() for call in calls} == {b"old new"}
         wait_until(lambda: set(map(get_cached_size, descriptors)) == {7})
+
+
+def test_fionread_on_a_paused_mount_gives_the_size_of_an_unchanged_file(cluster, mounts):
+    first, second = mounts
+    for name in ("opened", "extended", "shrunk"):
+        (first / name).write_bytes(b"data")
+    with contextlib.ExitStack() as stack:
+        descriptors = [stack.enter_context(open_descriptor(path, os.O_RDONLY)) for path in sorted(second.iterdir())]
+        os.truncate(first / "extended", 5000)
+        os.truncate(first / "shrunk", 1)
+        time.sleep(0.1)
+        with cluster.pause_mount(second):
+            time.sleep(2.5)
+            sizes = list(map(get_cached_size, descriptors))
+    assert sizes == [5000, 4, 1]

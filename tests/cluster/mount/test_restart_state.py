@@ -1,11 +1,14 @@
 """A restart rebuilds the tables that an upgrade copies, and respects the replies of the crashed process."""
 
 import contextlib
+import errno
 import fcntl
 import multiprocessing
 import os
 import random
 import signal
+import subprocess
+import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from pathlib import Path
@@ -17,6 +20,7 @@ from system_calls import BLOCK_SIZE, allocate_range, open_descriptor, requires_r
 from test_cached_sizes import get_cached_size
 from test_frozen_mounts import BUSY_PROCESSOR, compute_with_long_time_slice, set_long_time_slice
 from test_late_replies import FALLOC_FL_ZERO_RANGE
+from test_lock_loss import get_errno
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import is_loadable, map_file, repeat_for
 from test_mount_restart import crash_and_restart, list_process_ids
@@ -178,3 +182,18 @@ def test_a_crash_just_after_the_reply_to_a_punch_stalls_no_call(mounts):
                     crash_and_restart(first)
                     wait_for_next_punch()
                     break
+
+
+def test_only_the_first_fsync_of_a_new_descriptor_reports_lost_stores(cluster, monkeypatch):
+    monkeypatch.setattr(Cluster, "restarts_mounts", True)
+    path = cluster.mount() / "file"
+    path.write_bytes(b"old")
+    script = "import mmap, os, sys; m = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0); m[0] = 1; print(); input()"
+    with subprocess.Popen([sys.executable, "-uc", script, path], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        job.stdout.readline()
+        crash_and_restart(path.parent)
+        job.kill()
+    with open(path, "rb") as file:
+        errors = [get_errno(os.fsync, file) for _ in range(3)]
+        assert (errors[0], errors[2]) == (errno.EIO, 0) or file.read() != b"old"
+    assert errors[1] == 0
