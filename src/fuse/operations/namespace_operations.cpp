@@ -95,6 +95,7 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
   if (const auto inode = InodeOpener::parse_internal_name(name); inode && is_own_thread(request.get_caller().pid))
     co_return co_await look_up_internal_name(request, *inode);
   const DirectoryNodes::Location location{directory, std::move(name)};
+  const uint64_t arrival_tick = state_.anonymous_lookups.get_tick_count();
   const Status access = co_await Authorizer(file_system_, state_, request).check_access(directory, X_OK);
   Result<proto::Attributes> attributes = proto::Attributes();
   if (!access.is_ok()) {
@@ -129,7 +130,8 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
     co_return co_await reply_with_rename_target(request, *possible_source, location, *attributes, /*is_certain=*/false);
   }
   if (request.get_caller().pid == 0) {
-    DCFS_CO_ASSIGN_OR_RETURN(const bool may_be_target, co_await may_complete_anonymous_rename(location, *attributes));
+    DCFS_CO_ASSIGN_OR_RETURN(const bool may_be_target,
+                             co_await may_complete_anonymous_rename(location, *attributes, arrival_tick));
     if (may_be_target) co_return co_await reply_to_anonymous_target(request, location, *attributes);
     state_.anonymous_lookups.record_lookup(inode, location);
   }
@@ -202,12 +204,13 @@ InodeId NamespaceOperations::find_kernel_inode(const DirectoryNodes::Location& l
 }
 
 Task<Result<bool>> NamespaceOperations::may_complete_anonymous_rename(DirectoryNodes::Location target,
-                                                                      proto::Attributes attributes) {
+                                                                      proto::Attributes attributes,
+                                                                      uint64_t arrival_tick) {
   const InodeId inode = attributes.inode_id();
   // Any other reply would unmount a file system.
   if (state_.nested_mounts.find_covered_file(target) != 0 || state_.nested_mounts.find_protected_node(inode) != 0)
     co_return false;
-  for (const DirectoryNodes::Location& source : state_.anonymous_lookups.list_sources(inode, target)) {
+  for (const DirectoryNodes::Location& source : state_.anonymous_lookups.list_sources(inode, target, arrival_tick)) {
     // During a rename, the kernel itself refuses to move the entry of a directory to another parent.
     if (S_ISDIR(attributes.mode()) && source.parent != target.parent) continue;
     if (!nodes_.contains(source.parent)) continue;

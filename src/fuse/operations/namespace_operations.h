@@ -62,7 +62,8 @@ class NamespaceOperations {
                                         DirectoryNodes::Location target, proto::Attributes attributes, bool is_certain);
   // For a LOOKUP by a thread outside the PID namespace. True if its own node could complete a rename in the kernel
   // whose source is gone.
-  Task<Result<bool>> may_complete_anonymous_rename(DirectoryNodes::Location target, proto::Attributes attributes);
+  Task<Result<bool>> may_complete_anonymous_rename(DirectoryNodes::Location target, proto::Attributes attributes,
+                                                   uint64_t arrival_tick);
   // Makes such a rename send its request, or repeat its lookups.
   Task<Status> reply_to_anonymous_target(Request& request, DirectoryNodes::Location target,
                                          proto::Attributes attributes);

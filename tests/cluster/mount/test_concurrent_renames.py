@@ -89,6 +89,26 @@ def test_exactly_one_caller_outside_the_pid_namespace_moves_each_name(cluster, c
             assert os.fstat(descriptor).st_ino == (root / f"claimed-{index}").stat().st_ino
 
 
+@requires_root
+def test_a_caller_outside_the_pid_namespace_can_use_a_name_from_an_earlier_rename(cluster):
+    root = cluster.mount()
+    cluster.client_command = [*NEW_PID_NAMESPACE, DCFS]
+    cluster.mount_options.append("unprivileged")
+    mount = cluster.mount()
+    (root / "directory").mkdir()
+    (root / "file").write_bytes(b"data")
+    with open_descriptor(mount / "file", os.O_PATH), open_descriptor(mount / "directory", os.O_PATH):
+        for name in ("directory", "file"):
+            (root / name).rename(root / f"new-{name}")
+        for _ in range(300):  # The mount counts only the time in which it runs.
+            mount.stat()
+            time.sleep(0.005)
+        with pytest.raises(FileExistsError):
+            (mount / "new-directory").mkdir()
+        with open_descriptor(mount / "new-file", os.O_PATH) as link, open(f"/proc/self/fd/{link}", "rb") as file:
+            assert file.read() == b"data"
+
+
 def test_every_exchange_takes_effect(cluster, rename_functions):
     root = cluster.mount()
     for index in range(ROUND_COUNT):
