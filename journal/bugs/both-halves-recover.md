@@ -5,4 +5,5 @@
 - **Cause.** A recovery only had to leave the others no quorum, which each half does.
 - **Fix.** At a tie, the half without the lowest witness id needs `--force`, unless a server of the other half refuses connections. The first version took any error of a connection for that, so a link that was down defeated it.
 - **Test.** `OnlyOneHalfOfAPartitionedClusterRecoversWithoutForce` and `AMissingRouteDoesNotShowThatAServerIsStopped`.
-- **Open.** A partition that rejects connections, or halves that run in turn, look like stopped servers.
+- **Open.** A partition that rejects connections, or halves that run in turn, look like stopped servers (`StoppedHalfKnownIssueTest`). The second half then has the same inputs as after the loss of the first, for which the runbook promises a recovery without `--force`.
+  Noticing it when the halves meet would need each generation to name the earlier ones that it was repaired against, which is a new record. `fsck` repairs the names and link counts.

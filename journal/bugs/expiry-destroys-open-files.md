@@ -9,5 +9,5 @@
 - **Second fix.** A tester (a model) lost the file if the leader changed before it had logged the session's list, as in each recovery. Such a session now keeps the orphans in its credential's volumes that it has kept for its first 5 minutes.
   The placeholder of a recovery keeps its orphans while any credential is suspended. Tests: `AnExpiredCredentialKeepsItsUnlinkedFileIfTheLeaderChangesAtTheExpiry`, `ASuspendedCredentialKeepsItsUnlinkedFileAfterARestore`.
 - **Open (L91).** After those 5 minutes, a deletion destroys an open file that no list names: any such file after that change of leader, and otherwise one that was opened within 0.5 s of the expiry.
-  Keeping every older file would let a forgotten credential fill the cluster. The client would have to send its list with a refused key.
+  Keeping every older file would let a forgotten credential fill the cluster. The client would have to send its list with a refused key (`AnExpiredCredentialKeepsAFileThatIsDeletedLongAfterTheLeaderChanged`).
 - **Tests.** `CredentialTest`: `AnExpiredCredentialKeepsOnlyItsOpenFilesUntilItIsExtended`, `TheRevocationOfAnExpiredCredentialFreesItsOpenFiles` and `AnExpiryEndsAWaitForALockAndReleasesTheHeldLocks`.

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "admin/bootstrap.h"
 #include "admin/rolling_restart_lock.h"
 #include "admin/service_modes.h"
 #include "common/timeouts.h"
+#include "manager/membership/mode_rules.h"
 
 namespace dcfs {
 namespace {
@@ -32,6 +34,7 @@ class RollingRestart {
 
  private:
   Status restart_domains() {
+    DCFS_RETURN_IF_ERROR(loop_.run_task([&] { return end_split_maintenance(); }));
     DCFS_ASSIGN_OR_RETURN(const auto status, loop_.run_task([&] { return fetch_status(); }));
     const std::vector<Domain> domains = list_domains(status);
     for (size_t index = 0; index < domains.size(); ++index) {
@@ -39,6 +42,25 @@ class RollingRestart {
       DCFS_RETURN_IF_ERROR(restart_domain(domains[index]));
     }
     return {};
+  }
+
+  // A restart that changes `rack` to `placement_rack` splits the domain that is in maintenance. Each part would then
+  // keep the others from entering it again.
+  Task<Status> end_split_maintenance() {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await fetch_status());
+    std::set<uint64_t> domains;
+    std::vector<ServerId> up_ids;
+    for (const proto::GetClusterStatus::Server& server : status.servers()) {
+      if (!manager::is_in_maintenance(server.record())) continue;
+      domains.insert(get_failure_domain(server.record()));
+      if (server.record().state() == proto::UP) up_ids.push_back(server.record().id());
+    }
+    if (domains.size() < 2) co_return Status();
+    for (const ServerId id : up_ids) {
+      report_progress(fmt::format("ending the maintenance of server {}, whose failure domain has changed", id));
+      DCFS_CO_RETURN_IF_ERROR(co_await set_service_mode(cluster_, {id}, proto::IN_SERVICE));
+    }
+    co_return Status();
   }
 
   bool needs_restart(const proto::ServerRecord& server) const {
@@ -72,11 +94,14 @@ class RollingRestart {
 
   std::vector<Domain> list_domains(const proto::GetClusterStatus::Response& status) const {
     std::map<uint64_t, Domain> domains_by_id;
+    std::optional<uint64_t> maintenance_domain;
     for (const proto::GetClusterStatus::Server& server : status.servers()) {
       const proto::ServerRecord& record = server.record();
-      if (record.mode() == proto::MAINTENANCE || (record.mode() != proto::REMOVED && needs_restart(record))) {
-        domains_by_id[get_failure_domain(record)].push_back(record);
-      }
+      if (record.mode() != proto::MAINTENANCE && (record.mode() == proto::REMOVED || !needs_restart(record))) continue;
+      uint64_t domain = get_failure_domain(record);
+      // If their domain was split, they are all down, and none can leave its maintenance before the others are up.
+      if (manager::is_in_maintenance(record)) domain = *(maintenance_domain = maintenance_domain.value_or(domain));
+      domains_by_id[domain].push_back(record);
     }
     std::vector<Domain> domains;
     domains.reserve(domains_by_id.size());

@@ -10,13 +10,13 @@ constexpr size_t kMaxLockedDomainCount = 5;
 
 }  // namespace
 
-Task<bool> RollingRestartLock::try_lock_servers() {
+Task<bool> RollingRestartLock::try_lock_servers(size_t max_count) {
   proto::LockRecovery::Request request;
   request.set_recovery_id(run_id_);
   std::set<uint64_t> domains;
   std::vector<Task<Result<proto::LockRecovery::Response>>> calls;
   for (const auto& [id, server] : cluster_.get_map().get_servers().get_records()) {
-    if (calls.size() == kMaxLockedDomainCount) break;
+    if (calls.size() == max_count) break;
     if (server.state() != proto::UP || !domains.insert(get_failure_domain(server)).second) continue;
     calls.push_back(
         cluster_.get_endpoint().call<proto::LockRecovery>(server.address(), request, {timeouts::kPeerCallTimeout}));
@@ -26,7 +26,9 @@ Task<bool> RollingRestartLock::try_lock_servers() {
 }
 
 Task<Status> RollingRestartLock::acquire(Duration timeout) {
-  for (const TimePoint deadline = get_time() + timeout; !co_await try_lock_servers();) {
+  // The first server decides between two commands that start together, which could otherwise each get some locks.
+  for (const TimePoint deadline = get_time() + timeout;
+       !co_await try_lock_servers(1) || !co_await try_lock_servers(kMaxLockedDomainCount);) {
     if (get_time() >= deadline)
       co_return Status(ErrorCode::kAlreadyExists, "another rolling restart, or a metadata recovery, is running");
     co_await sleep_for(timeouts::kRetryDelay);
@@ -35,7 +37,7 @@ Task<Status> RollingRestartLock::acquire(Duration timeout) {
   renewals_.spawn([this]() -> Task<> {
     while (true) {
       co_await sleep_for(timeouts::kRecoveryLockLifetime / 6);
-      co_await try_lock_servers();
+      co_await try_lock_servers(kMaxLockedDomainCount);
     }
   });
   co_return Status();

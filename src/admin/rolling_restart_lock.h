@@ -15,7 +15,7 @@ class RollingRestartLock {
 
  private:
   // Returns false if another command holds one of them.
-  Task<bool> try_lock_servers();
+  Task<bool> try_lock_servers(size_t max_count);
 
   ClusterClient& cluster_;
   const uint64_t run_id_ = get_random()() | 1;

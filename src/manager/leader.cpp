@@ -66,7 +66,7 @@ Leader::Leader(ClusterClient& cluster, Replica& replica, ManagerState& state)
                                 controller_.observe_missing_stripes(group, missing_count);
                                 wake_control_loop();
                               }),
-      surveyor_(cluster, state,
+      surveyor_(cluster, state, auditor_,
                 {.commit_edit = std::bind_front(&Leader::commit_edit, this),
                  .end_survey =
                      [this](DriveId drive) {

@@ -166,10 +166,7 @@ class NamespaceAuditor {
       if (entry.trash().state() != proto::TrashRecord::RETAINED || is_partial(entry.trash()) ||
           directory.entry_change_time_ns <= entry.trash().deletion_time_ns())
         continue;
-      const std::string description = fmt::format("trash entry {} ({:?}) is partial: it has changed since its deletion",
-                                                  parse_trash_name(link->name).id, entry.trash().path());
-      set_partial(*entry.mutable_trash(), true);
-      repairs_.push_back({{make_entry_step(kTrashInode, link->name, entry.inode_id(), entry)}, {}, description});
+      repairs_.push_back(make_partial_repair(link->name, entry, "it has changed since its deletion"));
     }
   }
 
@@ -278,6 +275,13 @@ proto::NamespaceStep make_parent_step(InodeId directory, InodeId parent) {
   step.set_inode_id(directory);
   step.mutable_change_links()->set_new_parent_id(parent);
   return step;
+}
+
+Repair make_partial_repair(const std::string& name, proto::EntryRecord& entry, std::string_view reason) {
+  std::string description =
+      fmt::format("trash entry {} ({:?}) is partial: {}", parse_trash_name(name).id, entry.trash().path(), reason);
+  set_partial(*entry.mutable_trash(), true);
+  return {{make_entry_step(kTrashInode, name, entry.inode_id(), entry)}, {}, std::move(description)};
 }
 
 std::string make_lost_name(InodeId inode) { return fmt::format("inode-{}", to_inode_number(inode)); }

@@ -32,6 +32,8 @@ Task<Result<std::vector<Repair>>> audit_namespace(std::span<const RemoteExport> 
 proto::NamespaceStep make_entry_step(InodeId directory, const std::string& name, InodeId expected_inode,
                                      const std::optional<proto::EntryRecord>& entry);
 proto::NamespaceStep make_parent_step(InodeId directory, InodeId parent);
+// Marks `entry`, which has `name` in the trash directory, as partial. Returns the repair that stores it.
+Repair make_partial_repair(const std::string& name, proto::EntryRecord& entry, std::string_view reason);
 // Returns the inode's name in /lost+found.
 std::string make_lost_name(InodeId inode);
 

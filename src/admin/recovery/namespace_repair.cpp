@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/recovery/namespace_audit.h"
+#include "admin/recovery/trash_check.h"
 #include "cluster/generation.h"
 #include "cluster/trash.h"
 #include "common/inode_number.h"
@@ -80,13 +81,19 @@ Task<Result<Findings>> audit_shards(std::span<const RemoteExport> shards, Caller
   co_return findings;
 }
 
-Task<Result<Findings>> audit_cluster(ClusterClient& cluster, Caller caller) {
+template <typename Value>
+Task<Result<Value>> read_shards(ClusterClient& cluster,
+                                std::function<Task<Result<Value>>(std::span<const RemoteExport>)> read) {
   DCFS_CO_ASSIGN_OR_RETURN(const std::vector<RemoteExport> exports, co_await open_consistent_exports(cluster));
   TaskScope renewals;
   renewals.spawn(keep_exports_open(exports));
-  Result<Findings> findings = co_await audit_shards(std::span(exports).subspan(1), caller);
+  Result<Value> value = co_await read(std::span(exports).subspan(1));
   co_await close_exports(exports);
-  co_return findings;
+  co_return value;
+}
+
+Task<Result<Findings>> audit_cluster(ClusterClient& cluster, Caller caller) {
+  return read_shards<Findings>(cluster, [caller](auto shards) { return audit_shards(shards, caller); });
 }
 
 // Only the owner of the root may look into it, because its inodes have lost the protection of their directories.
@@ -246,6 +253,17 @@ Task<Result<Findings>> apply_rounds(ClusterClient& cluster, Caller caller, const
                        kMaxRoundCount, failure.to_string());
 }
 
+// A recovered root shard can have an entry that was purged since. Its files then exist if their shards are recovered
+// too.
+Task<Status> mark_purged_trash_entries(ClusterClient& cluster, const Reporter& report) {
+  Audit audit{cluster};
+  DCFS_CO_ASSIGN_OR_RETURN(audit.id, co_await begin_audit(cluster));
+  DCFS_CO_ASSIGN_OR_RETURN(std::vector<Repair> repairs,
+                           co_await read_shards<std::vector<Repair>>(
+                               cluster, std::bind_front(find_purged_trash_entries, std::ref(cluster))));
+  co_return co_await apply_round(audit, std::move(repairs), report);
+}
+
 Task<Status> restart_trash_retention(ClusterClient& cluster, const Reporter& report) {
   for (proto::RestartTrashRetention::Request request;;) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto page,
@@ -269,6 +287,8 @@ Task<Status> restart_trash_retention(ClusterClient& cluster, const Reporter& rep
 Task<Result<bool>> repair_namespace(ClusterClient& cluster, Reporter report) {
   DCFS_CO_ASSIGN_OR_RETURN(const Findings findings, co_await apply_rounds(cluster, Caller::kRecovery, report));
   if (findings.unrepaired_shards.empty()) co_return false;
+  if (findings.has_trash_entries && findings.unrepaired_shards.contains(kRootShard))
+    DCFS_CO_RETURN_IF_ERROR(co_await mark_purged_trash_entries(cluster, report));
   // Servers before release 0.5.0 lack this method.
   if (findings.has_trash_entries) DCFS_CO_RETURN_IF_ERROR(co_await restart_trash_retention(cluster, report));
   for (const ShardId shard : findings.unrepaired_shards) {

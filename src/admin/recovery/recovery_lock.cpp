@@ -78,7 +78,8 @@ Task<Status> RecoveryLock::wait_for_lock(Address address, TimePoint deadline) {
     co_await sleep_for(Duration(get_random()() % (2 * timeouts::kRetryDelay).count()));
     const Status status = (co_await call_server(address, false)).get_status();
     if (status.get_code() != ErrorCode::kAlreadyExists) co_return status;
-    if (get_time() >= deadline) co_return Status(ErrorCode::kUnavailable, status.get_message());
+    if (get_time() >= deadline)
+      co_return make_error(ErrorCode::kUnavailable, "{}, or a rolling restart is", status.get_message());
   }
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "common/timeouts.h"
+#include "manager/audit/holder_promotion.h"
 #include "manager/rebuild/task_rules.h"
 #include "proto/recovery.pb.h"
 
@@ -15,6 +16,7 @@ constexpr Duration kSurveyTimeout = 10min;
 // A survey lists every piece, so one that fails is repeated after this many times its duration.
 constexpr int kPauseFactor = 10;
 constexpr Duration kMaxPause = 1min;
+constexpr Duration kPromotionInterval = 1s;
 
 // The slots of one group that drives hold and the table does not list.
 struct UnlistedSlots {
@@ -24,14 +26,6 @@ struct UnlistedSlots {
 };
 
 bool is_survey_due(const ManagerState::Drive& drive) { return drive.record->awaits_survey() && drive.is_up(); }
-
-bool is_listed(const proto::GroupRecord& record, const proto::SlotAssignment& holder) {
-  if (std::cmp_greater_equal(holder.slot(), record.drive_ids_size())) return false;
-  return record.drive_ids(static_cast<int>(holder.slot())) == holder.drive_id() ||
-         std::ranges::any_of(record.former_members(), [&](const proto::SlotAssignment& member) {
-           return member.slot() == holder.slot() && member.drive_id() == holder.drive_id();
-         });
-}
 
 // Makes the holders members of a retired group, and fills its other slots. A drive that is not up counts as lost
 // there, and so serves only if too few domains are up. Returns false if too few are known.
@@ -62,37 +56,15 @@ bool restore_members(const ManagerState& state, const UnlistedSlots& slots, prot
   return std::ranges::count(members, 0) == 0;
 }
 
-void add_former_member(const proto::SlotAssignment& member, proto::GroupRecord& record,
-                       proto::GroupState& group_state) {
-  if (!is_listed(record, member)) *record.add_former_members() = member;
-  add_unlisted_holder(member, group_state);
+// The new version cancels a running task, which does not know the holders.
+void put_new_version(proto::GroupRecord record, proto::GroupState group_state, StateUpdate& update) {
+  record.set_version(record.version() + 1);
+  record.clear_task_destinations();
+  group_state.set_is_task_rebalancing(false);
+  update.put_group(std::move(record), std::move(group_state));
 }
 
-// Only members serve reads and count toward a rebuild, so a holder takes the slot of a member that is not up. If a
-// failed drive occupies the holder's failure domain, that member takes its slot. Returns false if it changes nothing.
-bool replace_absent_member(const ManagerState& state, const proto::SlotAssignment& holder, proto::GroupRecord& record,
-                           proto::GroupState& group_state) {
-  const auto get_domain = [&](DriveId id) { return get_failure_domain(*state.get_drive(id).server->record); };
-  const auto set_member = [&](int slot, DriveId id) {
-    const proto::SlotAssignment former_member = make_assignment(slot, record.drive_ids(slot));
-    record.set_drive_ids(slot, id);
-    group_state.set_complete_epochs(slot, 0);
-    add_former_member(former_member, record, group_state);
-  };
-  const DriveId member = record.drive_ids(static_cast<int>(holder.slot()));
-  const proto::DriveRecord& absent = *state.get_drive(member).record;
-  // One that is only down, and has been surveyed, is a better source than a drive that may be stale.
-  if (absent.state() == proto::UP || (absent.state() == proto::DOWN && !absent.awaits_survey())) return false;
-  const auto occupant = std::ranges::find(record.drive_ids(), get_domain(holder.drive_id()), get_domain);
-  if (occupant != record.drive_ids().end() && *occupant != member) {
-    if (state.get_drive(*occupant).state.failure().empty()) return false;
-    set_member(static_cast<int>(occupant - record.drive_ids().begin()), member);
-  }
-  set_member(static_cast<int>(holder.slot()), holder.drive_id());
-  return true;
-}
-
-// The new version cancels a running task, which does not know the holders. Returns false if it cannot list them all.
+// Returns false if it cannot list all holders.
 bool adopt_holders(const ManagerState& state, GroupId id, const UnlistedSlots& slots, StateUpdate& update) {
   if (update.has_group(id)) return false;
   const ManagerState::Group& group = state.get_group(id);
@@ -104,13 +76,24 @@ bool adopt_holders(const ManagerState& state, GroupId id, const UnlistedSlots& s
   }
   for (const proto::SlotAssignment& holder : slots.holders) {
     if (std::cmp_greater_equal(holder.slot(), record.drive_ids_size())) return false;
-    if (is_listed(record, holder)) continue;
-    if (!replace_absent_member(state, holder, record, group_state)) add_former_member(holder, record, group_state);
+    if (!is_listed(record, holder)) add_former_member(holder, record, group_state);
   }
-  record.set_version(record.version() + 1);
-  record.clear_task_destinations();
-  group_state.set_is_task_rebalancing(false);
-  update.put_group(std::move(record), std::move(group_state));
+  promote_former_members(state, record, group_state);
+  put_new_version(std::move(record), std::move(group_state), update);
+  return true;
+}
+
+// Returns false if no former member can help the group to a task. It changes nothing without `update`.
+bool promote_holders(const ManagerState& state, GroupId id, StateUpdate* update) {
+  const ManagerState::Group& group = state.get_group(id);
+  if (group.record->former_members().empty() || !exceeds_parity_count(state, *group.record)) return false;
+  proto::GroupRecord record = *group.record;
+  proto::GroupState group_state = group.state;
+  if (!promote_former_members(state, record, group_state)) return false;
+  if (update == nullptr) return true;
+  // No audit of the hidden slots counts the stripes that the new members lack.
+  group_state.set_stripe_check_epoch(update->get_epoch());
+  put_new_version(std::move(record), std::move(group_state), *update);
   return true;
 }
 
@@ -141,9 +124,43 @@ void add_unlisted_slots(const ManagerState& state, DriveId drive, const proto::S
 
 }  // namespace
 
-DriveSurveyor::DriveSurveyor(ClusterClient& cluster, const ManagerState& state, Callbacks callbacks)
-    : cluster_(cluster), state_(state), callbacks_(std::move(callbacks)) {
+DriveSurveyor::DriveSurveyor(ClusterClient& cluster, const ManagerState& state, StripeAuditor& auditor,
+                             Callbacks callbacks)
+    : cluster_(cluster), state_(state), auditor_(auditor), callbacks_(std::move(callbacks)) {
   scope_.spawn(run_surveys());
+  scope_.spawn(run_promotions());
+}
+
+// A member can turn out to be lost only after the holders of its slot were listed.
+Task<> DriveSurveyor::run_promotions() {
+  for (uint64_t epoch = 0;;) {
+    co_await sleep_for(kPromotionInterval);
+    if (std::exchange(epoch, state_.get_map().get_epoch()) == state_.get_map().get_epoch()) continue;
+    std::set<GroupId> groups;
+    for (DriveId id = 1; id <= state_.get_drive_count(); ++id) {
+      if (state_.get_drive(id).is_up()) continue;
+      for (const GroupId group : state_.get_drive(id).groups) {
+        if (promote_holders(state_, group, nullptr)) groups.insert(group);
+      }
+      co_await yield_if_due();
+    }
+    for (auto group = groups.begin(); group != groups.end();) {
+      co_await callbacks_.commit_edit([&](StateUpdate& update) {
+        for (; group != groups.end() && !update.is_full(); ++group) {
+          if (!update.has_group(*group)) promote_holders(state_, *group, &update);
+        }
+      });
+    }
+  }
+}
+
+Task<std::vector<GroupId>> DriveSurveyor::list_unreferenced_groups(std::vector<GroupAudit> audits) {
+  std::vector<GroupId> groups;
+  if (audits.empty() || !(co_await auditor_.count_stripes(audits)).is_ok()) co_return groups;
+  for (const GroupAudit& audit : audits) {
+    if (audit.stripe_count == 0) groups.push_back(audit.group);
+  }
+  co_return groups;
 }
 
 Task<> DriveSurveyor::run_surveys() {
@@ -176,9 +193,12 @@ Task<bool> DriveSurveyor::survey_servers(std::span<const DriveId> drives) {
   bool is_complete = true;
   std::set<DriveId> surveyed_drives;
   std::map<GroupId, UnlistedSlots> groups;
+  bool has_unknown_shard = false;
   for (size_t index = 0; index < drives.size(); ++index) {
     is_complete &= replies[index].is_ok();
     if (!replies[index].is_ok()) continue;
+    for (const StripeId stripe : replies[index]->last_stripe_ids())
+      has_unknown_shard |= get_owner_shard(stripe) >= state_.get_map().get_shard_count();
     const auto& surveys = replies[index]->drives();
     for (const DriveId id : state_.get_drive(drives[index]).server->drives) {
       const ManagerState::Drive& drive = state_.get_drive(id);
@@ -193,6 +213,15 @@ Task<bool> DriveSurveyor::survey_servers(std::span<const DriveId> drives) {
     co_await callbacks_.commit_edit(
         [&](StateUpdate& update) { add_retired_groups(state_, groups.rbegin()->first, update); });
   }
+  // A retired group that is wider than the known failure domains cannot be listed. Its pieces may be garbage.
+  std::vector<GroupAudit> audits;
+  for (const auto& [id, slots] : groups) {
+    proto::GroupRecord record = *state_.get_group(id).record;
+    if (!has_unknown_shard && audits.size() < kMaxGroupsPerAudit && record.is_retired() &&
+        !restore_members(state_, slots, record))
+      audits.push_back({id, get_all_slots(slots.width)});
+  }
+  for (const GroupId id : co_await list_unreferenced_groups(std::move(audits))) groups.erase(id);
   for (auto group = groups.begin(); group != groups.end();) {
     co_await callbacks_.commit_edit([&](StateUpdate& update) {
       for (; group != groups.end() && !update.is_full(); ++group) {

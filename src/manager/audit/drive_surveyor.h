@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "cluster/data_router.h"
+#include "manager/audit/stripe_auditor.h"
 #include "manager/state/manager_state.h"
 
 namespace dcfs::manager {
@@ -18,15 +19,19 @@ class DriveSurveyor {
     std::function<void(DriveId)> end_survey;
   };
 
-  DriveSurveyor(ClusterClient& cluster, const ManagerState& state, Callbacks callbacks);
+  DriveSurveyor(ClusterClient& cluster, const ManagerState& state, StripeAuditor& auditor, Callbacks callbacks);
 
  private:
   Task<> run_surveys();
+  Task<> run_promotions();
+  // Returns the groups of `audits` in which no shard has a stripe, or none if a shard does not answer.
+  Task<std::vector<GroupId>> list_unreferenced_groups(std::vector<GroupAudit> audits);
   // `drives` has one drive of each server to ask. Returns false if some drive still awaits its survey.
   Task<bool> survey_servers(std::span<const DriveId> drives);
 
   ClusterClient& cluster_;
   const ManagerState& state_;
+  StripeAuditor& auditor_;
   const Callbacks callbacks_;
   DataRouter router_{cluster_.get_endpoint(), cluster_.get_map()};
   TaskScope scope_;

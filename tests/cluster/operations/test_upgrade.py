@@ -49,6 +49,28 @@ def test_a_job_outlasts_an_interrupted_rolling_restart_and_the_finalization(prep
     assert cluster.get_status()["rebuild"]["bytes_rebuilt"] == 0
 
 
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_run_resumes_after_a_restart_has_split_the_domain_in_maintenance(prepare_cluster, is_stopped):
+    cluster = prepare_cluster()
+    cluster.create("--racks", 5, "--set", "metadata.shards=1", servers=6, drive_size="64MiB")
+    cluster.run_client_command("config set", "layout.max_pieces_per_rack", 2)
+    for path in cluster.directory.glob("config/server-*.toml"):
+        path.write_text(path.read_text().replace("\nrack =", "\nplacement_rack ="))
+    arguments = ["upgrade run", "--all", "--timeout", "20s", "--restart-command"]
+    assert cluster.run_client_command(*arguments, make_restart_command(cluster) + " && false", check=False).returncode
+
+    def list_split_ids():
+        servers = cluster.get_status()["servers"]
+        return [server["id"] for server in servers if server["mode"] == "maintenance" and server["state"] == "up"]
+
+    wait_until(lambda: list_split_ids() == [0, 5])
+    if is_stopped:
+        cluster.kill_servers(0, 5)
+        wait_until(lambda: not list_split_ids())
+    cluster.run_client_command(*arguments, make_restart_command(cluster))
+    assert {server["mode"] for server in cluster.get_status()["servers"]} == {"in_service"}
+
+
 def test_a_run_restarts_only_the_servers_of_another_version(prepare_cluster):
     cluster = create_unfinalized_cluster(prepare_cluster)
     cluster.run_client_command("upgrade run", "--restart-command", "false {id}")

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "admin/rolling_restart_lock.h"
 #include "admin/service_modes.h"
 #include "simulation/system/support/operations_fixture.h"
 
@@ -138,6 +139,28 @@ TEST_F(OperationsTest, ADelayedCopyOfARequestDoesNotUndoALaterOne) {
   for (int copy = 0; copy < 2; ++copy) ASSERT_TRUE(call_manager<proto::SetServiceMode>(request).is_ok());
   ASSERT_TRUE(set_mode({7, {}}, proto::IN_SERVICE).is_ok());
   EXPECT_EQ(call_manager<proto::SetServiceMode>(request).get_code(), ErrorCode::kStaleVersion);
+}
+
+TEST(RollingRestartLockTest, OneOfTwoCommandsThatStartTogetherGetsIt) {
+  SimulatedCluster cluster({.server_count = 5});
+  cluster.get_simulator().set_network_delay(1ms, 20ms);
+  for (int round = 0; round < 5; ++round) {
+    const std::array clients{&cluster.add_rpc_client(Role::kAdministrator),
+                             &cluster.add_rpc_client(Role::kAdministrator)};
+    int holder_count = 0;
+    for (SimulatedClient* client : clients) {
+      client->process->run_function([&] {
+        client->scope->spawn([client, &holder_count]() -> Task<> {
+          RollingRestartLock lock(*client->cluster);
+          if (!(co_await lock.acquire(6s)).is_ok()) co_return;
+          ++holder_count;
+          co_await sleep_for(10s);
+        });
+      });
+    }
+    cluster.get_simulator().run_for(15s);
+    EXPECT_EQ(holder_count, 1) << round;
+  }
 }
 
 TEST_F(OperationsTest, RollingRestartWithLongOutagesRebuildsNothing) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "admin/recovery/backup.h"
@@ -95,6 +96,33 @@ TEST_F(BackupPinTest, ACompactedFileSurvivesRebuildsAndRepeatedRestores) {
   EXPECT_TRUE(run_fsck().is_clean());
   run_for(kCompactionTime);
   expect_complete_restore();
+}
+
+// A known issue (L111): the survivor has the first copy, which the second compaction has freed.
+TEST_F(BackupPinTest, AFileThatWasCompactedTwiceIsRestoredBesideALaggingSurvivor) {
+  write_fragmented_file("log");
+  const Tree backup_tree = expected;
+  ASSERT_TRUE(back_up().is_ok());
+  run_for(kCompactionTime);
+  const RaftGroupId raft_group = get_raft_group_of_shard(0);
+  const ServerId lagging_id = list_voters(raft_group).back();
+  crash_servers({lagging_id});
+  const auto handle = writer.open(resolve_path("/log"), kAppending);
+  for (size_t index = 0; index < kAppendCount; ++index) {
+    ASSERT_TRUE(writer.write(handle, (kAppendCount + index) * kAppendSize, make_test_string(kAppendSize, 1)).is_ok());
+    ASSERT_TRUE(writer.sync(handle).is_ok());
+  }
+  ASSERT_TRUE(writer.close(handle).is_ok());
+  run_for(kCompactionTime);
+  erase_replicas(raft_group);
+  start_servers({lagging_id});
+  ASSERT_EQ(restore().get_message(), "");
+  const bool is_readable = read_tree()["/log"] != kUnreadable;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+
+  erase_replicas(raft_group);
+  ASSERT_EQ(restore().get_message(), "");
+  EXPECT_THAT(list_differences(read_tree(), backup_tree), testing::IsEmpty());
 }
 
 TEST_F(BackupPinTest, OnlyACompleteBackupOrAReleaseFreesPinnedStripes) {

@@ -1,5 +1,6 @@
 // No drive loses pieces because a group table that has never seen it does not list them.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/bootstrap.h"
 #include "admin/service_modes.h"
@@ -124,6 +125,53 @@ TEST(LateSuccessorTest, TheirPiecesAreCollectedAlthoughMoreMembersAreLostThanThe
   EXPECT_TRUE(cluster.wait_until_healthy());
 }
 
+// The parameter tells whether the replaced servers, which have no pieces, run during the restore and stop after their
+// survey. Otherwise their successors start so soon that they still count as up.
+class EarlySuccessorTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Surveyed, EarlySuccessorTest, testing::Bool());
+
+TEST_P(EarlySuccessorTest, TheirPiecesAreCollectedAlthoughTheMembersAreLostOnlyAfterTheSurvey) {
+  SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/10);
+  options.settings["metadata.shards"] = "1";
+  options.settings["rebalance.mode"] = "off";
+  options.settings["rebuild.grace_period"] = "1h";
+  RecoveryFixture fixture(options);
+  SimulatedCluster& cluster = fixture.cluster;
+  for (int index = 0; index < 20; ++index) fixture.write_file(fmt::format("/{}", index), kMiB);
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  const std::vector<ServerId> replaced_ids{4, 8, 9};
+  const std::vector<ServerId> successors{cluster.add_server(), cluster.add_server(), cluster.add_server()};
+  fixture.run_for(5s);
+  SimulatedClient& client = cluster.get_administrator();
+  for (const ServerId id : replaced_ids) {
+    ASSERT_TRUE(cluster.run(client, [&] { return set_service_mode(*client.cluster, {id}, proto::DRAINING); }).is_ok());
+    ASSERT_TRUE(cluster.run(client, [&] { return wait_until_drained(*client.cluster, {id}, 5min); }).is_ok());
+  }
+  fixture.run_for(30s);
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  fixture.crash_servers(successors);
+  if (!GetParam()) fixture.crash_servers(replaced_ids);
+  SimulatedClient& command = cluster.add_unconnected_client(Role::kAdministrator);
+  std::optional<Status> status;
+  command.process->run_function([&] {
+    command.scope->spawn([&]() -> Task<> {
+      status = co_await recovery::recover_metadata(*command.cluster, fixture.make_options(true));
+    });
+  });
+  const auto is_importing = [&] { return fixture.output.find("The drives of") != std::string::npos; };
+  ASSERT_TRUE(cluster.get_simulator().run_until(is_importing, 1min)) << fixture.output;
+  if (GetParam()) {
+    fixture.run_for(20s);
+    fixture.crash_servers(replaced_ids);
+    fixture.run_for(5s);
+  }
+  fixture.start_servers(successors);
+  fixture.run_for(20s);
+  ASSERT_TRUE(status && status->is_ok()) << fixture.output;
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
 // The drains give the new drives other slots than their servers have in the backup.
 TEST(LateSuccessorTest, TheirPiecesAreCollectedAlthoughFailedDrivesOccupyTheirFailureDomains) {
   SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/8);
@@ -197,6 +245,62 @@ TEST(WideGroupSurveyTest, EndsForTheSlotsOfRetiredGroupsThatAreWiderThanTheClust
   ASSERT_FALSE(fixture.get_status().servers(7).drives(0).awaits_survey());
   fixture.run_fsck();
   EXPECT_TRUE(cluster.wait_until_healthy());
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+// The backup has five servers. Of the seven later ones, which took wide stripes, only one returns.
+TEST(WideGroupSurveyTest, EndsForTheGarbageOfAGroupThatIsWiderThanTheKnownFailureDomains) {
+  RecoveryFixture fixture(RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/5));
+  SimulatedCluster& cluster = fixture.cluster;
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  const std::vector<ServerId> old_ids = fixture.list_running_servers();
+  for (int count = 0; count < 7; ++count) cluster.add_server();
+  fixture.run_for(30s);
+  for (int index = 0; index < 4; ++index) fixture.write_file(fmt::format("/{}", index), kMiB);
+  fixture.expected.clear();
+  fixture.crash_servers(fixture.list_running_servers());
+  for (const ServerId id : old_ids) cluster.wipe_server(id);
+  fixture.start_servers(old_ids);
+  recovery::RecoveryOptions options = fixture.make_options(true, old_ids);
+  options.target = recovery::RecoveryTarget::kMove;
+  ASSERT_EQ(fixture.run_recovery(options).get_message(), "");
+  fixture.erase_stores({11}, "");
+  fixture.run_for(1min);
+  const auto status = fixture.get_status();
+  ASSERT_EQ(status.servers_size(), 6);
+  EXPECT_EQ(status.servers(5).drives(0).state(), proto::UP) << status.servers(5).ShortDebugString();
+  EXPECT_FALSE(status.servers(5).drives(0).awaits_survey());
+  EXPECT_TRUE(fixture.run_fsck().is_clean());
+  EXPECT_TRUE(cluster.wait_until_healthy());
+}
+
+// A known issue (U17): the shard refers to stripes of ten pieces, and nine of twelve servers return.
+TEST(WideGroupSurveyTest, EndsForTheFilesOfAGroupThatIsWiderThanTheKnownFailureDomains) {
+  SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/5);
+  options.settings["metadata.shards"] = "1";
+  RecoveryFixture fixture(options);
+  SimulatedCluster& cluster = fixture.cluster;
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  const std::vector<ServerId> old_ids = fixture.list_running_servers();
+  for (int count = 0; count < 7; ++count) cluster.add_server();
+  fixture.run_for(30s);
+  fixture.write_file("/file", kMiB);
+  fixture.crash_servers(fixture.list_running_servers());
+  for (const ServerId id : old_ids) cluster.get_server(id).drives[0]->set_failing(true);
+  fixture.erase_stores(old_ids, "0-");
+  recovery::RecoveryOptions restore_options = fixture.make_options(true, old_ids);
+  restore_options.is_forced = true;
+  ASSERT_EQ(fixture.run_recovery(restore_options).get_message(), "");
+  fixture.crash_servers(old_ids);
+  for (const ServerId id : old_ids) cluster.get_server(id).drives[0]->set_failing(false);
+  fixture.erase_stores({5, 6, 7, 8}, "");
+  fixture.start_servers(old_ids);
+  fixture.run_for(1min);
+  const auto status = fixture.get_status();
+  ASSERT_EQ(status.servers_size(), 9);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.servers(8).drives(0).awaits_survey()), "awaits_survey");
+  fixture.erase_stores({9, 10, 11}, "");
+  fixture.run_for(90s);
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
 }
 

@@ -57,6 +57,22 @@ TEST_F(PartitionKnownIssueTest, ASupersededQuorumConfirmsNoChangeThatIsDropped) 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(is_kept, is_confirmed), "is_kept");
 }
 
+// L80. The halves run in turn, so each finds that the other refuses connections.
+TEST(StoppedHalfKnownIssueTest, OnlyOneHalfRecoversWithoutForce) {
+  SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/8);
+  options.settings["metadata.shards"] = "5";
+  RecoveryFixture fixture(options);
+  const std::vector<ServerId> first_half{0, 1, 2, 3};
+  const std::vector<ServerId> second_half{4, 5, 6, 7};
+  fixture.run_for(5s);
+  fixture.crash_servers(second_half);
+  ASSERT_EQ(fixture.run_recovery(fixture.make_options(false, first_half)).get_message(), "");
+  fixture.crash_servers(first_half);
+  fixture.start_servers(second_half);
+  const bool is_recovered_again = fixture.run_recovery(fixture.make_options(false, second_half)).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_recovered_again), "is_recovered_again");
+}
+
 // E71
 TEST(SilentWitnessKnownIssueTest, DeletionsContinueAfterThreeServersAreDestroyedTogether) {
   SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/14);

@@ -1,7 +1,9 @@
 // The rack limit and the space of clusters whose placement racks are unequal, or unevenly filled.
 #include <gtest/gtest-spi.h>
 
+#include "admin/recovery/backup.h"
 #include "simulation/system/support/rack_fixture.h"
+#include "unit/raft/temporary_directory.h"
 
 namespace dcfs {
 namespace {
@@ -155,6 +157,26 @@ TEST(RackSpaceTest, AServerInAThirdRackDoesNotLowerTheCapacity) {
   EXPECT_GE(new_bytes, old_bytes);
   ASSERT_NO_FATAL_FAILURE(fixture.fill_to_fraction(0.85));
   fixture.expect_contents();
+}
+
+// Expected to fail (E83). The pinned stripes fit no group within the limit.
+TEST(RackSpaceKnownIssueTest, ARackLimitIsMetAlthoughABackupPinsWiderStripes) {
+  SimulatedClusterOptions options = make_options(20, 4);
+  options.drive_size = 16 * kMiB;
+  options.settings.erase("layout.parity_pieces");
+  options.settings.erase(kLimitKey);
+  RackFixture fixture(options);
+  ASSERT_NO_FATAL_FAILURE(fixture.fill_to_fraction(0.1));
+  const raft::TemporaryDirectory directory;
+  SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
+  const auto back_up = [&] { return recovery::back_up_metadata(*client.cluster, "", directory.get_path() / "backup"); };
+  ASSERT_TRUE(fixture.cluster.run(client, back_up).is_ok());
+  ASSERT_EQ(fixture.set_setting(kLimitKey, "2").get_message(), "");
+  fixture.run_for(5s);
+  const bool is_healthy = fixture.cluster.wait_until_healthy(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_healthy), "is_healthy");
+  ASSERT_TRUE(fixture.cluster.run(client, back_up).is_ok());
+  EXPECT_TRUE(fixture.cluster.wait_until_healthy(1min));
 }
 
 // Expected to fail. The returned rack still has its obsolete pieces, so the second rebuild fills the other racks.

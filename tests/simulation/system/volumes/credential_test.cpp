@@ -491,6 +491,26 @@ TEST_F(CredentialTest, AnExpiredCredentialKeepsItsUnlinkedFileIfTheLeaderChanges
   EXPECT_EQ(cluster.run(team, [&] { return team.file_system->read(handle, 0, 1); }).get_status().get_message(), "");
 }
 
+// A known issue (L91): the next leader has no list of the session's open files.
+TEST_F(CredentialTest, AnExpiredCredentialKeepsAFileThatIsDeletedLongAfterTheLeaderChanged) {
+  SimulatedClient& team = add_team("team", {"own:ro"}, 1h);
+  const FileHandle handle = *cluster.run(team, [&] { return team.file_system->open(own_file, kReadOnly); });
+  ASSERT_TRUE(update_team("team", /*revokes=*/false, 10s).is_ok());
+  const std::vector<ServerId> server_ids = list_running_servers();
+  crash_servers(server_ids);
+  run_for(10s);
+  team.process->pause();
+  start_servers(server_ids);
+  run_for(10s);
+  team.process->resume();
+  run_for(330s);
+  remove_file("/own/file");
+  run_for(10s);
+  ASSERT_TRUE(update_team("team", /*revokes=*/false, 1h).is_ok());
+  const bool is_readable = cluster.run(team, [&] { return team.file_system->read(handle, 0, 1); }).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+}
+
 TEST_F(CredentialTest, ASuspendedCredentialKeepsItsUnlinkedFileAfterARestore) {
   SimulatedClient& team = add_team("team", {"own:ro"});
   const FileHandle handle = *cluster.run(team, [&] { return team.file_system->open(own_file, kReadOnly); });

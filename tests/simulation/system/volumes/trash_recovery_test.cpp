@@ -125,6 +125,24 @@ TEST_P(TrashRecoveryTest, AnEntryWhosePurgeARecoveryRollsBackIsListedAsPartial) 
   EXPECT_EQ(entries[1].record().path(), tree);
 }
 
+TEST_P(TrashRecoveryTest, AnEntryThatWasPurgedSinceTheBackupIsListedAsPartial) {
+  const std::string tree = make_directory_on("/team", 1);
+  make_tree(tree, 2);
+  write_file("/team/file", 1000);
+  const std::string intact_tree = make_tree("/team", 1);
+  const std::vector<std::string> purged_ids{add_path(tree), add_path("/team/file")};
+  add_path(intact_tree);
+  ASSERT_TRUE(back_up().is_ok());
+  for (const std::string& id : purged_ids) ASSERT_THAT(purge_entry(id), IsEmpty());
+  run_for(10s);
+  erase_stores(list_running_servers(), "");
+  ASSERT_EQ(restore().get_message(), "");
+  const std::vector<TrashClient::Entry> entries = list_entries();
+  ASSERT_EQ(entries.size(), 3) << output;
+  for (const TrashClient::Entry& entry : entries)
+    EXPECT_EQ(entry.is_partial(), entry.record().path() != intact_tree) << entry.record().path();
+}
+
 TEST_P(TrashRecoveryTest, ARepeatedPurgeSucceedsUnlessTheEntryWasRestored) {
   const std::string tree = make_tree("/team", 1);
   const std::string id = add_path(tree);
