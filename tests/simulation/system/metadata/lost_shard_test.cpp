@@ -1,4 +1,6 @@
 // The files of other shards, while one shard has no quorum.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 
 #include "simulation/system/support/test_client.h"
@@ -36,6 +38,24 @@ class LostShardTest : public testing::TestWithParam<bool> {
     return client_.sync(handle);
   }
 
+  // Crashes shard 1, and starts more writes to it than fit the memory.
+  bool are_requests_read_after_loss() {
+    for (const ServerId id : choose_servers()) cluster_.crash_server(id);
+    for (uint64_t index = 0; index < 100; ++index) {
+      client_.spawn([this, index](FileSystem& files) -> Task<> {
+        std::ignore = co_await files.write(lost_.handle, index * kMiB, Buffer::copy_from(part_));
+      });
+    }
+    client_.spawn([this](FileSystem& files) -> Task<> {
+      co_await sleep_for(1s);
+      co_await files.wait_for_write_admission();
+      is_reading_requests_ = true;
+    });
+    cluster_.get_simulator().run_for(10s);
+    return is_reading_requests_;
+  }
+
+  bool is_reading_requests_ = false;
   SimulatedCluster cluster_{{.server_count = 16, .settings = {{"metadata.shards", "2"}}}};
   TestClient client_{cluster_, {.memory_limit = 128 * kMiB}};
   int name_count_ = 0;
@@ -101,21 +121,17 @@ TEST_P(LostShardTest, WritesThatHaveAllMemoryOrWaitForItBlockNoOtherFile) {
 // A mount reads its next request only after wait_for_write_admission().
 TEST_P(LostShardTest, WritesThatWaitForMemoryDoNotStopTheRequestsOfAMount) {
   ASSERT_TRUE(write_parts(GetParam() ? lost_.handle : healthy_.handle, 1).is_ok());
-  for (const ServerId id : choose_servers()) cluster_.crash_server(id);
-  for (uint64_t index = 0; index < 100; ++index) {
-    client_.spawn([this, index](FileSystem& files) -> Task<> {
-      std::ignore = co_await files.write(lost_.handle, index * kMiB, Buffer::copy_from(part_));
-    });
-  }
-  bool is_reading_requests = false;
-  client_.spawn([&](FileSystem& files) -> Task<> {
-    co_await sleep_for(1s);
-    co_await files.wait_for_write_admission();
-    is_reading_requests = true;
-  });
-  cluster_.get_simulator().run_for(10s);
-  EXPECT_TRUE(is_reading_requests);
+  EXPECT_TRUE(are_requests_read_after_loss());
   EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 25s));
+}
+
+// A known issue: without a valid session, the mount takes the loss for a whole outage.
+TEST_P(LostShardTest, WritesThatWaitForMemoryDoNotStopTheRequestsForAShardWithoutASession) {
+  ASSERT_TRUE(write_parts(GetParam() ? lost_.handle : healthy_.handle, 1).is_ok());
+  ASSERT_TRUE(client_.close(healthy_.handle).is_ok());
+  cluster_.get_simulator().run_for(2min);
+  const bool is_reading_requests = are_requests_read_after_loss();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reading_requests), "is_reading_requests");
 }
 
 }  // namespace
