@@ -44,9 +44,13 @@ Status MountControl::pause_client(size_t index) {
 Status MountControl::kill_client(size_t index) {
   DCFS_RETURN_IF_ERROR(check_running(index));
   fault_log_.begin_outage({.client = index, .may_fail_operations = true});
-  stop_processes({processes_[index]}, SIGKILL);
   killed_clients_.insert(index);
-  if (!restarts_mounts_) dead_mount_points_.push_back(fs::read_symlink(mounts_[index]));
+  if (restarts_mounts_) {
+    send_signal(processes_[index], SIGKILL);  // Waiting for the exit would prolong an outage of the servers.
+  } else {
+    stop_processes({processes_[index]}, SIGKILL);
+    dead_mount_points_.push_back(fs::read_symlink(mounts_[index]));
+  }
   return {};
 }
 
