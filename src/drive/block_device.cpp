@@ -95,7 +95,10 @@ class FileDevice final : public BlockDevice {
     // A truncated file that a write has extended again counts as foreign data, so none stays in that state.
     if (is_truncated()) co_return make_truncation_error();
     Status status = co_await transfer(FileOperation::Kind::kWrite, offset, std::move(source));
-    if (!is_truncated()) co_return status;
+    if (!is_truncated()) {
+      has_written_since_check_ = false;
+      co_return status;
+    }
     DCFS_CO_RETURN_IF_ERROR(co_await undo_writes_after_truncation());
     co_return make_truncation_error();
   }
@@ -278,7 +281,7 @@ class FileDevice final : public BlockDevice {
   bool is_dedicated_ = false;
   FileAllocation allocation_ = FileAllocation::kSparse;
   bool has_allocation_failed_ = false;
-  bool has_written_since_check_ = false;  // Since check_identity() last succeeded.
+  bool has_written_since_check_ = false;  // Since the file last had its size.
   std::vector<std::shared_ptr<FileOperation>> cancelled_operations_;
 };
 

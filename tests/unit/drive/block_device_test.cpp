@@ -159,6 +159,14 @@ TEST_P(FileDrive, WritesThatRaceWithATruncationLeaveTheFileEmpty) {
   EXPECT_EQ(fs::file_size(path_), 0);
 }
 
+TEST_P(FileDrive, KeepsAShorterImageThatReplacesItsContentsAfterAWrite) {
+  ASSERT_TRUE(is_success(run(open_device(kDriveSize))));
+  ASSERT_TRUE(is_success(run(device_->write(kMiB, {Buffer::allocate_zeroed(kBlockSize)}))));
+  std::ofstream(path_).seekp(kMiB) << "image";
+  EXPECT_TRUE(is_success(run(device_->undo_writes_after_truncation())));
+  EXPECT_EQ(fs::file_size(path_), kMiB + 5);
+}
+
 TEST_P(FileDrive, RestoresTheSizeOfATruncatedFileOnlyOnRequest) {
   ASSERT_TRUE(is_success(run(open_device(kDriveSize / 2))));
   close_drive();
