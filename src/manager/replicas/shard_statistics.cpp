@@ -15,6 +15,7 @@ Task<proto::GetShardStatistics::Response> ShardStatistics::fetch_totals(Duration
   if (needs_poll()) co_await polls_.join();
   if (needs_poll()) {
     poll_time_ = get_time();
+    has_unanswered_poll_ = false;
     was_poll_expedited_ = std::exchange(expedites_compaction_, false);
     for (ShardId shard = map_.get_shard_count(); shard-- > 0;) polls_.spawn(poll_shard(shard, was_poll_expedited_));
   }
@@ -33,6 +34,8 @@ Task<ReclaimableSpace> ShardStatistics::request_reclamation(Duration max_age) {
   expedites_compaction_ = true;
   co_await fetch_totals(max_age);
   ReclaimableSpace reclaimable;
+  // The earlier answer of such a shard does not show its latest deletions.
+  if (has_unanswered_poll_) reclaimable.pending_bytes += placement::kUnknownSize;
   for (const auto& [shard, statistics] : shards_) {
     reclaimable.pending_bytes += statistics.reclaimable_raw_bytes();
     reclaimable.orphan_bytes += statistics.orphan_raw_bytes();
@@ -58,6 +61,7 @@ Task<> ShardStatistics::poll_shard(ShardId shard, bool expedites_compaction) {
   request.set_expedites_compaction(expedites_compaction);
   auto response =
       co_await cluster_.call_leader<proto::GetShardStatistics>(get_raft_group_of_shard(shard), request, kPollTimeout);
+  has_unanswered_poll_ |= !response.is_ok();
   if (response.is_ok()) shards_[shard] = *std::move(response);
 }
 

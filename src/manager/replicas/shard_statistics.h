@@ -26,6 +26,7 @@ class ShardStatistics {
   ClusterClient& cluster_;
   const ClusterMap& map_;
   std::map<ShardId, proto::GetShardStatistics::Response> shards_;
+  bool has_unanswered_poll_ = false;  // Some entry of `shards_` is missing, or older than `poll_time_`.
   TimePoint poll_time_ = TimePoint::min();
   bool expedites_compaction_ = false;  // In the next poll.
   bool was_poll_expedited_ = false;

@@ -109,5 +109,23 @@ TEST(SpaceLedgerTest, CopiesAndClientsCannotReserveTheSameSpace) {
   EXPECT_EQ(request_copy(0, Credit::Copy::BUDGET), Credit::GRANTED);
 }
 
+TEST(SlowShardTest, AWriteWaitsForTheDeletionsOfAShardThatAnswersLate) {
+  SpaceBudgetFixture fixture({.drive_size = 16 * kMiB, .settings = {{"metadata.shards", "1"}}});
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.fill_until_refused();
+  const FileHandle handle = fixture.client.create("new").handle;
+  const std::string data = make_test_string(4 * kMiB, 1);
+  fixture.run_for(10s);
+  ASSERT_EQ(fixture.client.write(handle, 0, data).get_code(), ErrorCode::kNoSpace);
+  const ClusterMap& map = cluster.get_administrator().cluster->get_map();
+  for (const proto::RaftMember& member : map.get_raft_groups().find(get_raft_group_of_shard(0))->members())
+    cluster.get_simulator().set_host_conditions(cluster.get_server(member.server_id()).host, {.extra_delay = 150ms});
+  for (const char* name : {"0", "1"})
+    fixture.client.spawn(
+        [name](FileSystem& files) -> Task<> { EXPECT_TRUE((co_await files.remove(kRootInode, name, false)).is_ok()); });
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return fixture.client.is_idle(); }, 1min));
+  EXPECT_EQ(fixture.client.write(handle, 0, data).get_status().get_message(), "");
+}
+
 }  // namespace
 }  // namespace dcfs
