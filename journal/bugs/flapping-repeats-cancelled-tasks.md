@@ -25,3 +25,4 @@ The return outdates the task in any case, because the member may have an older d
 With outages of 3.5 s instead of 2.5 s, the ratio was 1 in all three.
 
 **Tests.** `InterruptedRebuildTest` and `test_flapping_makes_slow_survivors_write_the_data_at_most_once`.
+`ServerKnownIssueTest.OutagesThatAreFarApartMakeTheSurvivorsWriteTheDataAtMostOnce` shows the limit, with a ratio of 1.06.

@@ -10,3 +10,4 @@
 because the manager would rebuild it at once.
 
 **Test.** `HungDrivesTest.ThreeDelayTheStartOfTheirServerNoLongerThanOne`.
+`ServerKnownIssueTest.AServerWithAHungDriveStartsWithinFiveSeconds` shows the limit (E45). A fix needs a drive state "loading" with a grace period, which a manager of an earlier release would take for a failure. It was not built.

@@ -8,3 +8,13 @@
 - **Still open.** The third leader in a row with a slow link or disk backs off: `SlowGroupKnownIssueTest`. It cannot tell that from a link or disk that its leadership saturates, and each handover drops all read leases, which adds load.
 - **Test.** `ALeaderWhoseQuorumAnswersLateButWithinEachIntervalHandsOverToAFastReplica`. `EachOfSixLeadersThatAreStarvedInTurnHandsOver` replaces an expected failure on real processes, with the same stalls and a limit of 4 s instead of 5 s.
   `NoRequestForTheMapTimesOutInTheLeadersQueue` relied on a starved leader that stays. Its followers are now starved too.
+
+**An attempt at the open part (E35)** limited the backoff to 2.4 s. The expected failure and the tests of overload then passed. It was undone after this simulation, in which 128 clients
+list a directory for 2 minutes and so saturate the 2 MiB/s link of whichever server leads. The figures are from two seeds.
+
+| | Changes of leader | `mkdir` calls of another client | The longest |
+| --- | --- | --- | --- |
+| With the backoff | 4, 5 | 240, 242 | 5.1, 5.4 s |
+| Limited to 2.4 s | 42, 42 | 107, 111 | 6.0, 6.4 s |
+
+That needs only load, whereas E35 needs three leaders that each turn slow within 3 s of their election. Telling the two apart needs the capacity of the link.

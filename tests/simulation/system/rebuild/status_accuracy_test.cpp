@@ -124,7 +124,8 @@ TEST(DelayedHeartbeatTest, ItDoesNotBringADeadServerBack) {
   for (int copy = 0; copy < 2; ++copy) {
     const auto send = [&] { return sender.cluster->call_leader<proto::Heartbeat>(kManagerRaftGroup, heartbeat, 5s); };
     ASSERT_EQ(cluster.run(sender, send).get_status().get_message(), "");
-    EXPECT_FALSE(cluster.wait_for_server_state(kDeadServer, proto::UP, 1s));
+    cluster.get_simulator().run_for(1s);
+    EXPECT_EQ(sender.cluster->get_map().get_servers().find(kDeadServer)->state(), proto::DOWN);
   }
 }
 
