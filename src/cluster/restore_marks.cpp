@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cluster/generation.h"
 #include "cluster/lineage.h"
 #include "common/hash.h"
 
@@ -143,7 +144,8 @@ bool is_revoked_after(const proto::RestoreMarks& marks, uint64_t credential_id, 
 bool names_all_revocations(const proto::RestoreMarks& marks, const ClusterMap& map) {
   if (marks.revocation_epochs_size() < kMaxListedRevocationCount || marks.revocation_epochs(0) <= map.get_epoch())
     return true;
-  // A server of release 0.5.1 adds nothing to the history.
+  // The history omits the revocations that a drive has missed before a recovery.
+  if (get_first_term(marks.credential_epoch()) > map.get_epoch()) return false;
   const auto is_in_history = [&](uint32_t id) { return std::ranges::count(marks.revoked_key_history(), id) > 0; };
   return std::ranges::all_of(marks.revoked_key_ids(), is_in_history) &&
          std::ranges::any_of(map.get_credentials().get_records(), [&](const auto& entry) {

@@ -24,7 +24,8 @@ void trim_revocation_history(proto::RestoreMarks& marks, size_t max_size);
 
 // For a credential that is valid at `map_epoch`: true if `marks` name it as revoked.
 bool is_revoked_after(const proto::RestoreMarks& marks, uint64_t credential_id, uint64_t map_epoch);
-// True if `marks` name each revocation of a team credential that is later than `map`.
+// True if `marks` name each revocation of a team credential between `map` and their `credential_epoch`. They must be of
+// one drive, because the histories of two can have a gap between them.
 bool names_all_revocations(const proto::RestoreMarks& marks, const ClusterMap& map);
 // True for each revoked team credential, but also for some valid ones.
 bool is_in_revocation_filter(const proto::RestoreMarks& marks, uint64_t credential_id);

@@ -63,6 +63,7 @@ struct ScrubProgress {
 };
 
 inline constexpr size_t kMaxRestoreMarksSize = 622;
+inline constexpr size_t kRestoreMarksLengthSize = 2;
 
 // What a drive remembers of its cluster's recoveries, in case the servers lose their directories. 0 on a new drive.
 struct GenerationMarks {
@@ -74,7 +75,10 @@ struct GenerationMarks {
   // The cluster's feature level and minimum client level. Both are 0 at the base level.
   uint32_t cluster_level = 0;
   uint32_t min_client_level = 0;
-  std::string restore_marks;  // A serialized RestoreMarks of at most kMaxRestoreMarksSize bytes.
+  // Two parts of a serialized RestoreMarks, of at most kMaxRestoreMarksSize bytes with the length of the second.
+  // Release 0.5.1 erases the second, so it has the whole space after a rollback.
+  std::string restore_marks;
+  std::string revocation_history;
   bool operator==(const GenerationMarks&) const = default;
 };
 

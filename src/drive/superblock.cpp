@@ -23,7 +23,6 @@ constexpr size_t kMaxSuspectExtentCount = (kCommitMarksOffset - kSuspectExtentsO
 constexpr size_t kCommitMarkSize = 24;
 // It follows the end of the commit marks. Releases up to 0.5.0 can have further ones there instead.
 constexpr size_t kRestoreMarksOffset = kCommitMarksOffset + (kMaxCommitMarkCount + 1) * kCommitMarkSize;
-constexpr size_t kRestoreMarksLengthSize = 2;
 static_assert(kRestoreMarksOffset + kRestoreMarksLengthSize + kMaxRestoreMarksSize == kBlockSize);
 constexpr uint64_t kMinBlockCount = 2 * kMiB / kBlockSize;
 constexpr uint64_t kMaxBlockCount = uint64_t{1} << 40;
@@ -84,6 +83,10 @@ Buffer encode_superblock(const Superblock& superblock) {
   ByteWriter restore_marks_writer(block.get_span().subspan(kRestoreMarksOffset));
   restore_marks_writer.write_integer(superblock.generation_marks.restore_marks.size(), kRestoreMarksLengthSize);
   restore_marks_writer.write_bytes(superblock.generation_marks.restore_marks);
+  if (const std::string& history = superblock.generation_marks.revocation_history; !history.empty()) {
+    restore_marks_writer.write_integer(history.size(), kRestoreMarksLengthSize);
+    restore_marks_writer.write_bytes(history);
+  }
   store_block_checksum(block.get_span());
   return block;
 }
@@ -148,6 +151,8 @@ Result<Superblock> decode_superblock(const Buffer& block) {
   } else {
     ByteReader restore_marks_reader(block.get_span().subspan(kRestoreMarksOffset));
     superblock.generation_marks.restore_marks =
+        restore_marks_reader.read_bytes(restore_marks_reader.read_integer(kRestoreMarksLengthSize));
+    superblock.generation_marks.revocation_history =
         restore_marks_reader.read_bytes(restore_marks_reader.read_integer(kRestoreMarksLengthSize));
   }
   if (!is_valid_geometry(superblock.geometry)) {

@@ -57,11 +57,14 @@ Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> e
 
 SurveyedMarks collect_marks(const DriveSurveys& drives, const ClusterMap& map) {
   SurveyedMarks surveyed{.credentials = make_restore_marks(map)};
+  uint64_t named_epoch = map.get_epoch();
   for (const auto& [server, survey] : drives) {
     for (const proto::SurveyDrives::Drive& drive : survey.drives()) {
       const proto::RestoreMarks& marks = drive.restore_marks();
       if (!drive.has_restore_marks() || marks.init_id() != surveyed.credentials.init_id()) continue;
       surveyed.has_marks = true;
+      if (marks.credential_epoch() > named_epoch && names_all_revocations(marks, map))
+        named_epoch = marks.credential_epoch();
       merge_restore_marks(marks, surveyed.credentials);
       surveyed.evicted_client_ids.insert(marks.evicted_client_ids().begin(), marks.evicted_client_ids().end());
       surveyed.may_omit_evictions |= marks.evicted_client_ids_size() >= kMaxMarkedEvictionCount;
@@ -73,6 +76,7 @@ SurveyedMarks collect_marks(const DriveSurveys& drives, const ClusterMap& map) {
       }
     }
   }
+  surveyed.may_omit_revocations = named_epoch < surveyed.credentials.credential_epoch();
   return surveyed;
 }
 

@@ -18,6 +18,7 @@ Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> e
 struct SurveyedMarks {
   bool has_marks = false;
   proto::RestoreMarks credentials;
+  bool may_omit_revocations = false;  // Some that are later than the map may be only in the filter.
   std::set<uint64_t> evicted_client_ids;
   bool may_omit_evictions = false;
   // Both are of the latest backup.

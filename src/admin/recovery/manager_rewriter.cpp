@@ -79,16 +79,16 @@ class ManagerRewriter {
 
   // The source may predate a revocation, and the surveyed drives may have missed that too.
   void add_credentials() {
-    const proto::RestoreMarks marks = collect_marks(sources_.drives, sources_.map).credentials;
+    const SurveyedMarks surveyed = collect_marks(sources_.drives, sources_.map);
+    const proto::RestoreMarks& marks = surveyed.credentials;
     auto records = sources_.map.get_credentials().get_records();
     if (marks.is_shared_client_revoked()) records[0].set_name(std::string(kSharedClientName));
-    const bool is_exact = names_all_revocations(marks, sources_.map);
     for (auto& [id, record] : records) {
       const bool is_valid = record.state() != proto::CredentialRecord::REVOKED;
       if (is_valid && is_revoked_after(marks, id, sources_.map.get_epoch())) {
         record.set_state(proto::CredentialRecord::REVOKED);
         result_.revoked_names.push_back(record.name());
-      } else if (is_valid && id != 0 && !is_exact && is_in_revocation_filter(marks, id)) {
+      } else if (is_valid && id != 0 && surveyed.may_omit_revocations && is_in_revocation_filter(marks, id)) {
         record.set_state(proto::CredentialRecord::SUSPENDED);
         result_.suspect_names.insert(record.name());
       } else if (id != 0 && record.state() == proto::CredentialRecord::ACTIVE) {

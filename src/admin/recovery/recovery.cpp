@@ -287,7 +287,11 @@ class Recovery {
     DCFS_CO_RETURN_IF_ERROR(co_await survey_.check_hidden_replicas(list_lost_ids()));
     witness_set_ = find_latest_witness_set(survey_, get_map(), lineage_.id);
     if (!witness_set_ || options_.is_forced || is_rehearsal()) co_return Status();
-    DCFS_CO_RETURN_IF_ERROR(check_fence_coverage(*witness_set_, survey_.list_server_ids()));
+    std::set<ServerId> fenced_ids = survey_.list_server_ids();
+    for (const auto& [id, survey] : drives_) {
+      if (survey.drives().empty() && !creates_copy()) fenced_ids.erase(id);
+    }
+    DCFS_CO_RETURN_IF_ERROR(check_fence_coverage(*witness_set_, fenced_ids));
     co_return check_tie_is_won(*witness_set_, survey_, get_map());
   }
 

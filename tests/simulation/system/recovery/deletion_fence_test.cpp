@@ -439,8 +439,11 @@ TEST(DeletionFenceTest, AServerWithoutAWorkingDriveDoesNotCountAsFenced) {
   SimulatedDrive& drive = *fixture.cluster.get_server(id).drives[0];
   drive.set_failing(true);
   fixture.run_for(5s);
-  const recovery::RecoveryOptions options = fixture.make_options(false, fixture.list_running_servers());
-  EXPECT_THAT(fixture.run_recovery(options).get_message(), HasSubstr("cannot be fenced"));
+  recovery::RecoveryOptions options = fixture.make_options(false, fixture.list_running_servers());
+  for (const bool is_dry_run : {true, false}) {
+    options.is_dry_run = is_dry_run;
+    EXPECT_THAT(fixture.run_recovery(options).get_message(), HasSubstr("cannot be fenced"));
+  }
   fixture.crash_servers({id});
   drive.set_failing(false);
   fixture.start_servers({id});

@@ -289,10 +289,14 @@ TEST_P(ManyRevocationsTest, ARestoreRevokesNoValidKeyAndRevivesNoRevokedOneSilen
   for (int index = kValidCount; index < end_index; ++index) {
     if (index == backup_index) {
       ASSERT_TRUE(back_up().is_ok());
+      // Its drive then names only the earlier revocations.
+      crash_servers({11});
     }
     ASSERT_TRUE(update_key(index).is_ok());
   }
-  erase_stores(list_running_servers(), "");
+  std::vector<ServerId> server_ids = list_running_servers();
+  server_ids.push_back(11);
+  erase_stores(server_ids, "");
   ASSERT_EQ(restore().get_message(), "");
   update.set_revokes(false);
   for (int index = 0; index < kValidCount; ++index) EXPECT_EQ(update_key(index).get_message(), "");
