@@ -358,7 +358,7 @@ Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t off
   client::MutationGuard guard;
   if (caller) guard = components_->make_guard(*std::move(caller));
   const auto only_loads = [&]() -> Task<bool> {
-    co_return !state->flags.may_dirty_pages || (is_load && co_await is_load());
+    co_return is_load && !state->file->has_write_backs && co_await is_load();
   };
   auto data = co_await client::read_leased_pages(*state->file, {offset, offset + length}, read_contents,
                                                  std::move(guard), filter, only_loads);

@@ -151,8 +151,8 @@ class FileSystem {
   // For a mount that lets its kernel cache metadata under the read leases.
   client::MetadataClient& get_metadata_client() const;
   // Reads whole pages into the kernel's cache, where they stay until KernelCache::invalidate_pages(). If they could
-  // become dirty, it fails like a change by `caller`, and needs space. It needs none through a handle that
-  // dirties no page, or if the optional `is_load` returns true.
+  // become dirty, it fails like a change by `caller`, and needs space. It needs none if the optional
+  // `is_load` returns true, and the file has had no write-back since it was opened.
   Task<Result<BufferChain>> read_pages(FileHandle handle, uint64_t offset, uint64_t length,
                                        std::optional<Caller> caller = std::nullopt, PageFilter* filter = nullptr,
                                        LoadPredicate is_load = {});

@@ -66,6 +66,7 @@ struct OpenFile {
   FileHandle last_failed_handle = 0;
   uint64_t synced_version = 0;  // Of the last change of this client that sync() has confirmed.
   TimePoint last_page_read_time = TimePoint::min();
+  bool has_write_backs = false;
   // Orders writes and attribute changes. Writes at explicit offsets share it, so that they wait for their leases in
   // parallel. Recalls and writes to held ranges do not take it.
   Semaphore mutex{kMaxParallelWriteCount};

@@ -66,7 +66,12 @@ std::optional<bool> LockAttribution::has_handle_of_lock(CallerDescriptors& calle
     listings_.spawn(run_probe(probe, caller.thread_id, caller.process_id.value_or(0)));
   }
   if (!probe->is_complete.has_value()) return get_time() < probe->deadline ? std::nullopt : std::optional(true);
-  if (probe->is_complete == false || probe->handles.size() < descriptor_count) return true;
+  constexpr int kMaxRepeatedProbeCount = 32;
+  if (caller.is_running && probe->is_complete == false && ++caller.repeated_probe_count <= kMaxRepeatedProbeCount) {
+    probe = nullptr;
+    return std::nullopt;
+  }
+  if (probe->is_complete == false || (!caller.is_running && probe->handles.size() < descriptor_count)) return true;
   return std::ranges::any_of(probe->handles, [&](FileHandle handle) {
     if (lock.is_flock) return handle == lock.owner;
     const auto owners = record_lock_owners_->find({lock.inode, handle});

@@ -37,6 +37,8 @@ struct HandleProbe {
 // What LockAttribution has found out about the thread of one request.
 struct CallerDescriptors {
   uint64_t thread_id = 0;
+  bool is_running = false;  // It has sent no request, so it can close descriptors during a probe.
+  int repeated_probe_count = 0;
   std::optional<uint32_t> process_id;
   bool is_requested = false;
   bool is_listed = false;

@@ -5,10 +5,12 @@
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 
+#include <algorithm>
 #include <atomic>
 
 #include "client/types/posix_types.h"
 #include "common/scope_exit.h"
+#include "fuse/procfs/mapping_inspection.h"
 #include "fuse/procfs/thread_inspection.h"
 #include "fuse/transport/notifications.h"
 
@@ -115,6 +117,16 @@ void KernelNotifier::probe_write_backs(InodeId inode, std::vector<Range> ranges,
     }
   };
   threads_->start(probe, std::move(on_completion));
+}
+
+Task<bool> KernelNotifier::is_mapped_writable_by_opener(InodeId inode) {
+  std::set<uint32_t> process_ids;
+  for (auto entry = openers_->lower_bound({inode, 0}); entry != openers_->lower_bound({inode + 1, 0}); ++entry)
+    process_ids.insert(entry->second);
+  const std::optional<bool> is_mapped = co_await inspect_process([=, device = mount_point_.get_device()] {
+    return std::ranges::any_of(process_ids, [&](uint32_t id) { return has_writable_mapping(id, device, inode); });
+  });
+  co_return is_mapped.value_or(true);
 }
 
 // The call needs no open file and no permission, and has no effect: the mount supports no name in this namespace.

@@ -58,6 +58,8 @@ class KernelNotifier {
     };
     co_return co_await run_with_deadline(run(), get_time() + timeouts::kSessionTerm);
   }
+  // True if a process that has opened the file has_writable_mapping() of it, or if that inspection times out.
+  Task<bool> is_mapped_writable_by_opener(InodeId inode);
   // Sends a REMOVEXATTR request under the inode's lock. When it returns true, the mount has received all requests of
   // the write calls that were in progress. Returns false if InodeOpener fails.
   Task<bool> try_wait_for_write_calls(InodeId inode);

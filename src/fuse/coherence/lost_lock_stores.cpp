@@ -65,9 +65,13 @@ Task<> LostLockStores::list_processes(InodeId inode, std::shared_ptr<Search> sea
   }
   // The process that has set a lock holds it without a descriptor too.
   for (const LockHolder& lock : search->locks) listed.try_emplace(lock.process_id, false);
-  std::map<uint32_t, Process>& processes = search->processes.emplace();
-  for (const auto& [process_id, has_handle] : listed)
-    processes[process_id] = {std::make_shared<CallerDescriptors>(CallerDescriptors{process_id}), has_handle};
+  const bool is_first_listing = !search->processes;
+  std::map<uint32_t, Process>& processes = is_first_listing ? search->processes.emplace() : *search->processes;
+  for (const auto& [process_id, has_handle] : listed) {
+    auto descriptors =
+        std::make_shared<CallerDescriptors>(CallerDescriptors{.thread_id = process_id, .is_running = true});
+    processes.try_emplace(process_id, Process{std::move(descriptors), has_handle, is_first_listing});
+  }
 }
 
 Task<> LostLockStores::inspect_process(InodeId inode, std::shared_ptr<Search> search, uint32_t process_id) {
@@ -77,9 +81,11 @@ Task<> LostLockStores::inspect_process(InodeId inode, std::shared_ptr<Search> se
         if (process_id != 0 && get_thread_status(process_id).state == ThreadStatus::State::kExited) return false;
         return has_handle || has_writable_mapping(process_id, device, inode);
       });
-  if (can_store != false) {
+  // A later fork changes the count, and another listing finds the children so far. Those get no count.
+  if (can_store != false && process.is_from_first_listing) {
     process.page_fault_count =
         (co_await notifier_.inspect_process([=] { return get_page_fault_count(process_id); })).value_or(std::nullopt);
+    co_await list_processes(inode, search);
   }
   process.can_store = can_store.value_or(true);
 }

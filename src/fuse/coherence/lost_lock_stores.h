@@ -50,6 +50,7 @@ class LostLockStores {
   struct Process {
     std::shared_ptr<CallerDescriptors> descriptors;
     bool has_read_write_handle = false;
+    bool is_from_first_listing = false;
     bool is_inspection_started = false;
     std::optional<bool> can_store;
     std::optional<uint64_t> page_fault_count;  // At the inspection.
@@ -72,6 +73,7 @@ class LostLockStores {
   static bool has_lock_on(const Search& search, InodeId inode);
   // Returns nothing while it is finding out.
   std::optional<std::set<uint32_t>> find_holders(Read& read, const LockHolder& lock);
+  // Adds those that `search` lacks.
   Task<> list_processes(InodeId inode, std::shared_ptr<Search> search);
   Task<> inspect_process(InodeId inode, std::shared_ptr<Search> search, uint32_t process_id);
   Task<> drop_later(std::list<SharedRange>::iterator shared);

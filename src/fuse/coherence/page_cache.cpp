@@ -51,14 +51,22 @@ Task<> PageCache::publish_deadlines_periodically() {
 Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length,
                                           pid_t thread, Caller caller) {
   const std::shared_ptr<void> request = sizes_.record_page_request(inode, thread, {offset, offset + length});
+  const client::ScopeExit end_read([this, entry = reads_.emplace(handle, Range{offset, offset + length})] {
+    reads_.erase(entry);
+    changed_.notify_all();
+  });
   PageDiscards& discards = sizes_.get_page_discards();
   const std::unique_ptr<PageFilter> filter =
       can_dirty_pages() ? nullptr : cached_reads_.create_filter(inode, handle, thread, {offset, offset + length});
   LostLockStores::Read lock_check{.inode = inode};
   caller = lost_lock_stores_.extend_caller(std::move(caller), lock_check);
-  const auto is_load = [this, thread]() -> Task<bool> {
-    const std::optional<SystemCall> call = co_await wait_for_system_call(thread, inspection_workers_);
-    co_return call && call->is_splice();
+  // A later mmap(2) drops the pages.
+  const auto is_load = [=, this]() -> Task<bool> {
+    if (file_system_.may_dirty_pages(handle)) {
+      const std::optional<SystemCall> call = co_await wait_for_system_call(thread, inspection_workers_);
+      if (!call || !call->is_splice()) co_return false;
+    }
+    co_return !co_await notifier_.is_mapped_writable_by_opener(inode);
   };
   while (true) {
     DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,
@@ -67,7 +75,8 @@ Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint
     if (!discards.may_erase_later_write(inode, offset, data, file_system_.may_get_stores(inode))) {
       sizes_.record_page_reply(inode, thread, {offset, offset + length}, offset + get_total_size(data));
       lost_lock_stores_.record_page_reply(lock_check, {offset, offset + length});
-      if (file_system_.may_get_stores(inode)) punched_stores_.record_page_reply(inode, {offset, offset + length});
+      if (file_system_.may_get_stores(inode))
+        punched_stores_.record_page_reply(inode, handle, {offset, offset + length});
       co_return data;
     }
     DCFS_CO_RETURN_IF_ERROR(co_await discards.check_page_read(inode, {offset, offset + length}));
@@ -148,11 +157,27 @@ Task<> PageCache::invalidate_pages(InodeId inode, Range range, bool may_be_dirty
   if (!sizes_.get_size(inode)) permit = co_await closed_file_invalidations_.acquire();
   // The file may have been opened meanwhile, and a read of its pages can then block the notification.
   if (sizes_.get_size(inode)) permit = {};
-  if (!may_be_dirty) co_return co_await notifier_.invalidate_pages(inode, range);
+  if (!may_be_dirty) co_return co_await send_invalidation(inode, range);
   truncations_.notify_invalidation();
-  co_await notifier_.invalidate_pages(inode, range);
+  co_await send_invalidation(inode, range);
   co_await wait_until_write_backs_unblocked(inode, range);
   co_await wait_for_write_backs(inode);
+}
+
+Task<> PageCache::send_invalidation(InodeId inode, Range range) {
+  const client::ScopeExit end_invalidation([this, entry = invalidations_.emplace(inode, range)] {
+    invalidations_.erase(entry);
+    changed_.notify_all();
+  });
+  co_await notifier_.invalidate_pages(inode, range);
+}
+
+Task<> PageCache::wait_for_blocking_reads(InodeId inode, FileHandle handle) {
+  const auto is_blocking = [this, inode](const auto& read) {
+    return std::any_of(invalidations_.lower_bound(inode), invalidations_.upper_bound(inode),
+                       [&](const auto& invalidation) { return invalidation.second.overlaps(read.second); });
+  };
+  while (std::any_of(reads_.lower_bound(handle), reads_.upper_bound(handle), is_blocking)) co_await changed_.wait();
 }
 
 // A truncation, fsync or close blocks the sending of write-backs for a part of the time in which it locks the inode.

@@ -48,6 +48,10 @@ class PageCache : public KernelCache {
   // The same for any file. It cannot block while the request uses the inode.
   void discard_attribute_reply(InodeId inode);
 
+  // For a close. Waits while a read through `handle` may block an invalidation. A read-ahead does not keep the file
+  // system mounted, and an unmount that waits for a notification blocks all later ones, which that read may need.
+  Task<> wait_for_blocking_reads(InodeId inode, FileHandle handle);
+
   // Refuses further reads, writes back all dirty pages, and drops the pages of all open files.
   Task<> shut_down();
 
@@ -89,6 +93,7 @@ class PageCache : public KernelCache {
 
   void publish_deadline();
   Task<> publish_deadlines_periodically();
+  Task<> send_invalidation(InodeId inode, Range range);
   Task<> wait_for_write_backs(InodeId inode);
   Task<> wait_until_write_backs_unblocked(InodeId inode, Range range);
 
@@ -100,7 +105,9 @@ class PageCache : public KernelCache {
   LostLockStores& lost_lock_stores_;
   PunchedStores& punched_stores_;
   CachedReads cached_reads_;
-  std::multiset<InodeId> write_backs_;  // In progress.
+  std::multimap<FileHandle, Range> reads_;       // In progress.
+  std::multimap<InodeId, Range> invalidations_;  // Whose notification is in progress.
+  std::multiset<InodeId> write_backs_;           // In progress.
   // One for each barrier in flight: whether a write-back of the inode has been in progress since it was sent.
   std::multimap<InodeId, bool> barriers_;
   std::multiset<InodeId> locked_inodes_;

@@ -19,7 +19,7 @@ class PunchedStores {
   // Call it before the punch, and keep the result until `thread` has left the call.
   Task<std::shared_ptr<void>> watch_punch(InodeId inode, pid_t thread, Range hole);
   // For a reply with pages that can become dirty.
-  void record_page_reply(InodeId inode, Range range);
+  void record_page_reply(InodeId inode, FileHandle handle, Range range);
   // Waits until the losses of the punches that have ended are recorded.
   Task<> wait_for_checks(InodeId inode);
 
@@ -29,6 +29,7 @@ class PunchedStores {
     Range hole;
     uint64_t cancelled_bytes = 0;  // Of its thread, before the call.
     bool has_writable_pages = false;
+    bool has_dirtying_reader = false;  // One of them was read through a handle that may dirty pages.
   };
 
   Task<> check_punch(std::multiset<InodeId>::iterator check, Punch punch);

@@ -516,6 +516,7 @@ Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_in
   open_files_.at(file.fh).flushes.spawn(
       [this, inode, file, result]() -> Task<> { result.set(co_await sync_and_unlock(inode, file)); });
   const Status status = co_await result.wait();
+  co_await state_.pages.wait_for_blocking_reads(inode, file.fh);
   // Nobody sees the result of a close in an exit, nor of one by a child before or in its execve(2).
   const pid_t thread_id = request.get_caller().pid;
   if (!status.is_ok() && get_thread_status(thread_id).state != ThreadStatus::State::kExited &&

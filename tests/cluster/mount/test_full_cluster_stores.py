@@ -60,17 +60,10 @@ def test_a_file_that_is_open_for_stores_can_be_copied_from_a_full_cluster(small_
                 while True:
                     file.write(bytes(length))
                     os.fsync(file)
-    with map_file(mount / "file") as (descriptor, mapping), open(tmp_path / "sent", "wb") as target:
-        assert os.sendfile(target.fileno(), descriptor, 0, len(data)) == len(data)
+    with open(mount / "file", "r+b") as file, open(tmp_path / "sent", "wb") as target:
+        assert os.sendfile(target.fileno(), file.fileno(), 0, len(data)) == len(data)
         shutil.copyfile(mount / "file", tmp_path / "copied")
         assert [hash((tmp_path / name).read_bytes()) for name in ("sent", "copied")] == [hash(data)] * 2
-        # These pages have no credit.
-        with open(mount / "file", "rb") as file:
-            os.sendfile(target.fileno(), file.fileno(), 0, MIB)
-        stored_size = store_bytes(mapping)
-        mapping.flush()
-    assert stored_size < len(data)
-    assert hash((other / "file").read_bytes()) == hash(b"s" * stored_size + data[stored_size:])
 
 
 def test_stores_to_pages_from_before_an_upgrade_survive_on_a_full_cluster(small_cluster):

@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import random
 import signal
+import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 
@@ -142,6 +143,23 @@ def test_msync_reports_a_store_that_a_punch_discards_after_a_load_of_its_hole(cl
                 mapping[0] = value
             punch.result()
             assert get_errno(mapping.flush) == (0 if mapping[0] == value else errno.EIO)
+
+
+def test_a_punch_beside_loads_reports_no_loss_although_its_thread_drops_other_dirty_pages(cluster):
+    path = cluster.mount() / "file"
+    path.write_bytes(bytes(BLOCK_SIZE))
+    with (
+        open_descriptor(path, os.O_RDWR) as descriptor,
+        open_descriptor(path, os.O_RDONLY) as reader,
+        mmap.mmap(reader, 0, prot=mmap.PROT_READ) as mapping,
+        repeat_in_child(lambda: mapping[0]),
+    ):
+        for _ in range(50):
+            os.pwrite(descriptor, b"o", 0)
+            with tempfile.TemporaryFile(buffering=0, dir="/var/tmp") as scratch_file:
+                scratch_file.write(b"s")
+                allocate_range(descriptor, PUNCH_MODE, 0, BLOCK_SIZE)
+            os.fsync(descriptor)
 
 
 @in_each_kernel_mode

@@ -14,6 +14,7 @@ import time
 import pytest
 from harness import run_command, wait_until
 from system_calls import requires_root
+from test_mappings import map_file, repeat_for
 
 
 def get_errno(function, *arguments):
@@ -325,17 +326,17 @@ def test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has
         (mount / name).write_bytes(b"old")
     with contextlib.ExitStack() as stack:
 
-        def map_file():
+        def create_mapping():
             return stack.enter_context(mmap.mmap(stack.enter_context(open(path, "r+b")).fileno(), 0))
 
         stack.enter_context(contextlib.suppress(OSError))
         path, zeros = paused_mount / "mapped", stack.enter_context(open("/dev/zero", "rb", buffering=0))
         fcntl.flock(stack.enter_context(open(paused_mount / "lock", "rb")), fcntl.LOCK_EX)
-        mapping = map_file() if is_mapped_first else None
+        mapping = create_mapping() if is_mapped_first else None
         with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
             run_command(sys.executable, "-c", LOADER_SCRIPT, path)
             if not is_mapped_first:
-                mapping = map_file()
+                mapping = create_mapping()
                 run_command(sys.executable, "-c", LOADER_SCRIPT, path)
             # A page fault that fails gives EFAULT here, not SIGBUS.
             error = get_errno(zeros.readinto, mapping) or get_errno(mapping.flush)
@@ -400,6 +401,85 @@ def test_stores_survive_beside_an_idle_holder_of_a_lost_lock_and_after_its_close
         mapping.flush()
         assert evaluate("[libc.close(lock), store()][1]") == "True"
     assert (mounts[1] / "mapped").read_bytes() == b"\0ls"
+
+
+FORKING_HOLDER_SCRIPT = """
+import contextlib, fcntl, mmap, os, sys, time
+
+fcntl.flock(os.open("lock", os.O_RDONLY), fcntl.LOCK_EX)
+print(flush=True)
+for line in sys.stdin:
+    mapping = mmap.mmap(os.open(f"mapped{int(line)}", os.O_RDWR), 0)
+    print(flush=True)
+    time.sleep(0.002 * 1.4 ** int(line))
+    if os.fork() == 0:
+        os.read(0, 1)
+        with contextlib.suppress(OSError):
+            os.readv(os.open("/dev/zero", os.O_RDONLY), [mapping])
+            mapping.flush()
+        os._exit(0)
+    os.wait()
+    print(flush=True)
+"""
+
+
+def test_a_child_that_the_holder_of_a_lost_lock_forks_during_a_load_changes_nothing(cluster, mounts):
+    paused_mount, mount = mounts
+    names = [f"mapped{index}" for index in range(14)]
+    for name in ("lock", *names):
+        (mount / name).write_bytes(b"old")
+    command = [sys.executable, "-c", FORKING_HOLDER_SCRIPT]
+    with subprocess.Popen(
+        command, bufsize=0, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as holder:
+        holder.stdout.readline()
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            for index, name in enumerate(names):
+                holder.stdin.write(b"%d\n" % index)
+                holder.stdout.readline()
+                with (
+                    open(paused_mount / name, "rb") as file,
+                    mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping,
+                ):
+                    assert mapping[:] == b"old"
+                holder.stdin.write(b"!")
+                assert holder.stdout.readline() == b"\n"
+    assert {(mount / name).read_bytes() for name in names} == {b"old"}
+
+
+POLLER_SCRIPT = """
+import contextlib, fcntl, mmap, os, time
+
+os.open("mapped", os.O_RDWR)
+while True:
+    with open("lock", "rb") as file, contextlib.suppress(BlockingIOError):
+        time.sleep(0.002)
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    mmap.mmap(-1, 4096)[0] = 1  # A page fault.
+    time.sleep(0.002)
+"""
+
+
+def test_stores_survive_beside_a_process_that_polls_a_lost_lock(cluster, mounts):
+    paused_mount, mount = mounts
+    for name in ("lock", "mapped"):
+        (mount / name).write_bytes(b"old")
+    command = ["flock", "lock", "bash", "-c", "echo locked; read"]
+    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        with (
+            take_lock_during_pause(cluster, paused_mount, mount / "lock"),
+            subprocess.Popen([sys.executable, "-c", POLLER_SCRIPT], cwd=paused_mount) as poller,
+            contextlib.ExitStack() as stack,
+        ):
+            stack.callback(poller.kill)
+            for _ in repeat_for(5):
+                with map_file(paused_mount / "mapped") as (_, mapping):
+                    mapping[:] = b"new"
+                    time.sleep(0.005)
+                    mapping.flush()
+            assert poller.poll() is None
+    assert (mount / "mapped").read_bytes() == b"new"
 
 
 # It becomes the parent of the job, whose lock was opened by a process that has exited.

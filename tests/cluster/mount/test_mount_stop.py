@@ -7,10 +7,14 @@ import os
 import select
 import signal
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from pathlib import Path
 
 import pytest
 from harness import MIB, make_data, run_command, wait_until
 from system_calls import requires_root
+from test_mappings import repeat_for
 
 
 def get_device(path):
@@ -101,3 +105,25 @@ def test_a_stopped_mount_commits_the_stores_to_mappings(cluster):
     process.join()
     assert (process.exitcode, cluster.mount_processes[mount].wait(60)) == (0, 0)
     assert (cluster.mount() / "file").read_bytes() == b"new"
+
+
+@requires_root
+def test_a_close_leaves_no_invalidation_waiting_for_its_read_ahead(cluster):
+    """An unmount would wait for that notification and block all later ones, which the read may need."""
+    mount, size = cluster.mount(), 128 * MIB
+    tasks = Path(f"/proc/{cluster.mount_processes[mount].pid}/task")
+    with open(cluster.mount() / "file", "wb") as file:
+        os.pwrite(file.fileno(), b"x" * 16 * MIB, 2 * size)
+    descriptor = os.open(mount / "file", os.O_RDONLY)
+    with mmap.mmap(descriptor, size, prot=mmap.PROT_READ) as mapping:
+        assert not any(mapping[::4096])
+    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+        for server_id in range(len(cluster.get_servers())):
+            stack.callback(cluster.signal_server, server_id, signal.SIGCONT)
+            cluster.signal_server(server_id, signal.SIGSTOP)
+        # The pages are dropped when the session expires, and some of these reads begin meanwhile.
+        for index, _ in zip(range(2000), repeat_for(3.5), strict=False):
+            os.posix_fadvise(descriptor, 2 * size + (2000 - index) * 8192, 4096, os.POSIX_FADV_WILLNEED)
+            time.sleep(0.002)
+        if wait([pool.submit(os.close, descriptor)], timeout=1).done:
+            assert not any("folio_wait" in (task / "stack").read_text() for task in tasks.iterdir())

@@ -180,3 +180,6 @@ def test_sendfile_reads_a_hole_in_a_full_volume(cluster, tmp_path):
         open(tmp_path / "copy", "wb") as target,
     ):
         assert os.sendfile(target.fileno(), source, 3 * MIB, MIB) == MIB
+        # A mapping could fill the hole through the loaded pages.
+        with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0), expect_errno(errno.EDQUOT):
+            os.sendfile(target.fileno(), source, 2 * MIB + MIB // 2, MIB // 4)
