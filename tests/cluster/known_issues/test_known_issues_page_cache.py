@@ -1,21 +1,29 @@
 """Open bugs in what the kernel caches for a mount."""
 
+import contextlib
+import ctypes
+import errno
+import mmap
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import MIB, Cluster, wait_until
 from known_issue import expect_known_failure, mark_known_issue
-from system_calls import BLOCK_SIZE, allocate_range, open_descriptor, requires_root
+from system_calls import BLOCK_SIZE, LIBC, allocate_range, open_descriptor, requires_root, run_in_children
 from test_cached_reads import (
     check_reads_beside_changes,
     check_reads_while_two_mounts_append_and_shrink,
     check_stalled_read,
 )
+from test_cached_sizes import get_cached_size, read_with_sendfile
 from test_late_replies import PUNCH_MODE, create_late_executor
-from test_mapping_races import requires_x86_64
-from test_mappings import map_file, repeat_for
+from test_lock_loss import get_errno, lose_lock_with_mapping
+from test_mapping_races import repeat_in_child, requires_x86_64
+from test_mappings import is_loadable, map_file, repeat_for
 from test_mount_restart import crash_and_restart, list_process_ids
+from test_no_loop_device import mount_without_loop_device
 
 pytestmark = requires_root
 with_cached_reads = pytest.mark.parametrize(
@@ -69,3 +77,108 @@ def test_a_punch_discards_no_store_that_follows_a_load_of_its_hole(cluster, leng
             punch.result()
             with expect_known_failure():
                 assert mapping[0] == 1
+
+
+@mark_known_issue("no write-back tells the stores of a lost lock's holder from those of another process")
+def test_stores_survive_beside_a_running_holder_of_a_lost_lock(cluster, mounts):
+    with lose_lock_with_mapping(cluster, mounts) as evaluate, contextlib.ExitStack() as stack:
+        stack.enter_context(expect_known_failure(errno.EIO))
+        _, mapping = stack.enter_context(map_file(mounts[0] / "mapped"))
+        for _ in repeat_for(10):
+            mapping[:] = b"new"
+            assert evaluate("mmap.mmap(-1, 1)[0]") == "0"
+            mapping.flush()
+
+
+@with_cached_reads
+@mark_known_issue("the kernel has one size for a stalled read and for all other calls", is_race=True)
+def test_a_stalled_cached_read_shows_no_old_size_to_other_calls(cluster):
+    path, stalling_mounts = cluster.mount() / "file", [cluster.mount(), cluster.mount()]
+    path.write_bytes(b"o" * (32 * MIB + 100))
+    (stalling_mounts[0] / "buffer").write_bytes(bytes(MIB))
+    with contextlib.ExitStack() as stack:
+        reader = stack.enter_context(open_descriptor(path, os.O_RDONLY))
+        files = [stack.enter_context(open(mount / "buffer", "rb")) for mount in stalling_mounts]
+        buffers = [stack.enter_context(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)) for file in files]
+        pool = stack.enter_context(ThreadPoolExecutor(1))
+        with cluster.pause_mount(stalling_mounts[1]):
+            with cluster.pause_mount(stalling_mounts[0]):
+                pool.submit(os.preadv, reader, [buffers[0], bytearray(31 * MIB), buffers[1]], 0)
+                time.sleep(0.3)
+                with open_descriptor(path, os.O_WRONLY) as writer:
+                    os.pwrite(writer, b"n" * 200, 32 * MIB)
+            size = min(get_cached_size(reader) for _ in repeat_for(1.5))
+    with expect_known_failure():
+        assert size == 32 * MIB + 200
+
+
+@with_cached_reads
+@mark_known_issue("an untraced thread that waits for the inode's lock counts as a running read", is_race=True)
+def test_an_extending_overwrite_does_not_wait_for_an_untraced_reader_that_waits_for_it(cluster):
+    cluster.drop_mount_capabilities("sys_ptrace")
+    path = cluster.mount() / "file"
+    path.write_bytes(b"x" * 10)
+
+    def measure_longest_write():
+        with open_descriptor(path, os.O_RDONLY) as reader, open_descriptor(path, os.O_WRONLY) as writer:
+            durations = []
+            for _ in repeat_for(1):
+                data, start_time = os.pread(reader, MIB, 0), time.monotonic()
+                os.pwrite(writer, data + b"x", 0)
+                durations.append(time.monotonic() - start_time)
+            return max(durations)
+
+    duration = max(run_in_children(measure_longest_write, [()] * 2))
+    with expect_known_failure():
+        assert duration < 1.5
+
+
+@mark_known_issue("a page fault loads the last page although it blocks a change of the size", is_race=True)
+def test_sendfile_returns_no_padding_beside_page_faults_while_two_mounts_resize(mounts):
+    (mounts[0] / "file").write_bytes(b"x" * 5000)
+    with contextlib.ExitStack() as stack:
+        reader = stack.enter_context(open_descriptor(mounts[0] / "file", os.O_RDONLY))
+        mapping = stack.enter_context(mmap.mmap(reader, 0, prot=mmap.PROT_READ))
+        stack.enter_context(repeat_in_child(lambda: (is_loadable(mapping), time.sleep(0.0002))))
+        for mount in mounts:
+            writer = stack.enter_context(open_descriptor(mount / "file", os.O_WRONLY | os.O_APPEND))
+            stack.enter_context(repeat_in_child(lambda file=writer: (os.write(file, b"x" * 1000), time.sleep(0.002))))
+            stack.enter_context(repeat_in_child(lambda file=writer: (os.ftruncate(file, 5000), time.sleep(0.005))))
+        for _ in repeat_for(4):
+            with contextlib.suppress(OSError), expect_known_failure():  # Its errors are E42.
+                assert b"\0" not in read_with_sendfile(reader)
+
+
+@mark_known_issue("a truncation that blocks the write-back of a recalled page is withdrawn", is_race=True)
+def test_a_truncation_beside_the_recall_of_a_mapping_is_not_interrupted(mounts):
+    (mounts[0] / "file").write_bytes(bytes(2 * BLOCK_SIZE))
+    with (
+        open_descriptor(mounts[0] / "file", os.O_RDWR) as descriptor,
+        open_descriptor(mounts[1] / "file", os.O_RDONLY) as reader,
+        mmap.mmap(descriptor, BLOCK_SIZE) as mapping,
+        repeat_in_child(lambda: mapping.__setitem__(0, 1)),
+        repeat_in_child(lambda: os.pwrite(descriptor, b"x", 1)),
+        repeat_in_child(lambda: os.pread(reader, 1, 0)),
+    ):
+        for count in repeat_for(4):
+            # Unlike os.ftruncate(), it does not repeat the call after EINTR.
+            if LIBC.ftruncate(descriptor, ctypes.c_long((2 + count % 2) * BLOCK_SIZE)) != 0:
+                with expect_known_failure(errno.EINTR):
+                    raise OSError(ctypes.get_errno(), "ftruncate")
+
+
+@pytest.mark.usefixtures("private_mount_namespace")
+@mark_known_issue("without a loop device, the kernel and the mount each report a failed write-back", is_race=True)
+def test_only_the_first_fsync_reports_lost_stores_without_a_loop_device(cluster, monkeypatch):
+    other_mount = cluster.mount()
+    with mount_without_loop_device(cluster, ["norestart", "sync"]) as (mount, process), monkeypatch.context() as patch:
+        patch.setitem(cluster.mount_processes, mount, process)
+        with lose_lock_with_mapping(cluster, (mount, other_mount)) as evaluate:
+            with open(mount / "mapped", "rb") as file:
+                read_with_sendfile(file.fileno())
+            evaluate("libc.read(zeros, address, 1)")
+            evaluate("libc.munmap(address, 3)")
+        with open(mount / "mapped", "rb") as file:
+            errors = [get_errno(os.fsync, file) for _ in range(2)]
+    with expect_known_failure():
+        assert errors[1] == 0
