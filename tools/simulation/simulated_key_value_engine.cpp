@@ -74,21 +74,29 @@ class Snapshot : public KeyValueReader {
   mutable std::optional<Duration> background_duration_;
 };
 
-// Appends the key of each get() to a list.
+struct KeyRead {
+  std::string key;
+  bool is_scanned = false;
+};
+
+// Appends each key that is read to a list.
 class KeyRecorder : public KeyValueReader {
  public:
-  KeyRecorder(const Pairs& pairs, std::vector<std::string>& keys) : pairs_(pairs), keys_(keys) {}
+  KeyRecorder(const Pairs& pairs, std::vector<KeyRead>& reads) : pairs_(pairs), reads_(reads) {}
 
   std::optional<std::string> get(std::string_view key) const override {
-    return get_value(pairs_, keys_.emplace_back(key));
+    return get_value(pairs_, reads_.emplace_back(std::string(key)).key);
   }
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override {
-    scan_pairs(pairs_, begin, end, visitor);
+    scan_pairs(pairs_, begin, end, [&](std::string_view key, std::string_view value) {
+      reads_.push_back({std::string(key), /*is_scanned=*/true});
+      return visitor(key, value);
+    });
   }
 
  private:
   const Pairs& pairs_;
-  std::vector<std::string>& keys_;
+  std::vector<KeyRead>& reads_;
 };
 
 }  // namespace
@@ -116,16 +124,23 @@ class SimulatedKeyValueEngine::Store : public KeyValueStore {
   bool needs_prefetch() const override { return engine_.cold_read_latency_ > 0s; }
 
   Task<> prefetch(ReadFunction function) const override {
-    std::vector<std::string> keys;
-    function(KeyRecorder(contents_->pairs, keys));
-    for (std::string& key : keys) {
-      if (!cached_keys_.contains(key)) co_await sleep_for(engine_.cold_read_latency_);
+    std::vector<KeyRead> reads;
+    function(KeyRecorder(contents_->pairs, reads));
+    for (auto& [key, is_scanned] : reads) {
+      if (is_scanned && !needs_prefetch()) continue;
+      if (!cached_keys_.contains(key))
+        co_await sleep_for(engine_.cold_read_latency_ / (is_scanned ? kPairsPerBlock : 1));
       cached_keys_.insert(std::move(key));
     }
   }
 
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override {
-    if (get_status().is_ok()) scan_pairs(contents_->pairs, begin, end, visitor);
+    if (!get_status().is_ok()) return;
+    scan_pairs(contents_->pairs, begin, end, [&](std::string_view key, std::string_view value) {
+      if (needs_prefetch() && cached_keys_.emplace(key).second)
+        block_thread(engine_.cold_read_latency_ / kPairsPerBlock);
+      return visitor(key, value);
+    });
   }
 
   void write(const WriteBatch& batch) override {

@@ -1,4 +1,6 @@
 // Reads that wait for the metadata disk do not block Raft.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "simulation/system/support/fault_fixture.h"
@@ -147,6 +149,25 @@ TEST_F(ColdStoreTest, ThePlanningOfACompactionCausesNoElection) {
   cluster_.run_for(1min);
   EXPECT_EQ(call_leader<proto::GetShardStatistics>({})->stripe_count(), 1);
   EXPECT_EQ(fetch_term(), term);
+}
+
+using ColdStoreKnownIssueTest = ColdStoreTest;
+
+// Expected to fail. The leader loads its table of unlinked files on the thread of its heartbeats.
+TEST_F(ColdStoreKnownIssueTest, ANewLeaderKeepsItsLeadershipWhileItLoadsItsTables) {
+  TestClient client(cluster_);
+  for (int index = 0; index < kFileCount; ++index) {
+    client.create("unlinked", kReadOnly);
+    ASSERT_TRUE(client.remove("unlinked").is_ok());
+  }
+  cluster_.run_for(2s);  // The replicas empty their caches of the applied state.
+  const uint64_t term = fetch_term();
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id)
+    cluster_.get_server(id).engine.set_cold_read_latency(30ms);
+  cluster_.crash_server(cluster_.find_leader(kRaftGroup));
+  cluster_.run_for(10s);
+  const uint64_t election_count = fetch_term() - term;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(election_count, 1), "election_count");
 }
 
 }  // namespace
