@@ -105,6 +105,9 @@ proto::RestoreMarks make_restore_marks(const ClusterMap& map) {
 proto::RestoreMarks make_credential_marks(const ClusterMap& map, uint64_t since_epoch) {
   proto::RestoreMarks marks = make_restore_marks(map);
   map.get_credentials().visit_changes(since_epoch, [&](const proto::CredentialRecord& credential) {
+    // A real restore may use the drives of a rehearsal, which therefore lifts no revocation on them.
+    if (credential.id() == 0 && credential.state() == proto::CredentialRecord::ACTIVE && get_lineage(map).is_rehearsal)
+      return true;
     add_credential(credential, marks);
     // A recovery gives every record its first epoch, so their order is unknown.
     if (is_revoked_team(credential) && credential.epoch() > map.get_published_first_term(kManagerRaftGroup))
@@ -147,9 +150,9 @@ bool names_all_revocations(const proto::RestoreMarks& marks, const ClusterMap& m
   // The history omits the revocations that a drive has missed before a recovery.
   if (get_first_term(marks.credential_epoch()) > map.get_epoch()) return false;
   const auto is_in_history = [&](uint32_t id) { return std::ranges::count(marks.revoked_key_history(), id) > 0; };
-  return std::ranges::all_of(marks.revoked_key_ids(), is_in_history) &&
+  return !marks.revoked_key_history().empty() && std::ranges::all_of(marks.revoked_key_ids(), is_in_history) &&
          std::ranges::any_of(map.get_credentials().get_records(), [&](const auto& entry) {
-           return is_revoked_team(entry.second) && is_in_history(static_cast<uint32_t>(entry.first));
+           return is_revoked_team(entry.second) && static_cast<uint32_t>(entry.first) == marks.revoked_key_history(0);
          });
 }
 

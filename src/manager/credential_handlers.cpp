@@ -142,6 +142,9 @@ Leader::Answer<proto::UpdateCredential> Leader::handle(proto::UpdateCredential::
     co_return make_error(ErrorCode::kStaleVersion, "credential {} has changed after known_epoch", request.name());
   }
   if (request.revokes()) {
+    // A new epoch would displace a later revocation from the restore marks.
+    if (credential.state() == CredentialRecord::REVOKED && credential.id() != 0)
+      co_return proto::UpdateCredential::Response();
     credential.set_state(CredentialRecord::REVOKED);
   } else {
     DCFS_CO_RETURN_IF_ERROR(activate_credential(credential, request));

@@ -60,6 +60,25 @@ TEST(RestoreMarksTest, TheLargestFitIntoASuperblockAndKeepTheLatestEvictions) {
   EXPECT_EQ(marks.evicted_client_ids(0), 101 - kMaxMarkedEvictionCount);
 }
 
+// A real restore on the same drives would otherwise enable a revoked client.pem.
+TEST(RestoreMarksTest, OmitAnExtensionOfTheSharedClientInARehearsal) {
+  proto::MapDelta delta;
+  delta.add_credentials()->set_epoch(20);
+  proto::RaftGroupRecord& manager = *delta.add_raft_groups();
+  manager.set_epoch(20);
+  manager.add_members()->set_replica_id(1);
+  manager.mutable_generation()->set_first_term(uint64_t{1} << 30);
+  manager.mutable_generation()->set_lineage_id(1);
+  manager.mutable_generation()->set_is_rehearsal(true);
+  ClusterMap map;
+  map.apply(delta);
+  const proto::RestoreMarks update = make_credential_marks(map);
+  proto::RestoreMarks marks = make_revocations(1, 10);
+  marks.set_init_id(update.init_id());
+  merge_restore_marks(update, marks);
+  EXPECT_TRUE(is_revoked_after(marks, 0, 9));
+}
+
 TEST(RestoreMarksTest, ThoseOfAnotherInitAreDropped) {
   proto::RestoreMarks marks = make_revocations(2, 10);
   proto::RestoreMarks update;

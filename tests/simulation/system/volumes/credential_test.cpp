@@ -294,6 +294,8 @@ TEST_P(ManyRevocationsTest, ARestoreRevokesNoValidKeyAndRevivesNoRevokedOneSilen
     }
     ASSERT_TRUE(update_key(index).is_ok());
   }
+  // A repeated revocation displaces no name, and is no proof that the names reach back to the backup.
+  for (int index = kValidCount; index < backup_index; ++index) ASSERT_TRUE(update_key(index).is_ok());
   std::vector<ServerId> server_ids = list_running_servers();
   server_ids.push_back(11);
   erase_stores(server_ids, "");
