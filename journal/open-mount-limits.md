@@ -16,3 +16,7 @@ These are arguments from reading, by developers (models), unless a row names a p
 | L11 | `FIONREAD` sends no request. | None. |
 | E68 | overlayfs keeps the entry of the first name, and `ovl_revalidate_real` (6.12) gives `ESTALE` if its lookup fails. That lookup equals one by an application. | Answering it with the inode would show a removed name. |
 | E43 | An untraced `write` that has returned looks like a `splice` between two parts. | Releasing the block when another writer arrives would tear the blocks of a copy. |
+| L9 | The kernel holds back a file's write-backs until the truncation has its reply, and the truncation can wait for a client that waits for one of them. | Waiting ends with the revocation of the lease, which loses the stores. |
+| L71, E91 | The kernel has one size and one last page for a running read and for all other callers, so one side must wait or see the other's version. | Without the snapshot, the read itself is wrong (L63). Writers that wait for it can deadlock with it. |
+| O28 | A store sends no request, and the read of a hole does not tell it from a load. | Counting each such page charges loads. Writing the pages back every second is untried: it stores a busy page 30 times as often. |
+| E9 | Only a descriptor of the file can write its pages back and keep them, and any new one breaks the lease. | Dropping the pages needs no descriptor, but loses pinned ones (L4). |

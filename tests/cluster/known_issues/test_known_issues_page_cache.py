@@ -18,7 +18,7 @@ from test_cached_reads import (
     check_stalled_read,
 )
 from test_cached_sizes import get_cached_size, read_with_sendfile
-from test_late_replies import PUNCH_MODE, create_late_executor
+from test_late_replies import PUNCH_MODE, create_late_executor, punch_and_drop_other_pages
 from test_lock_loss import get_errno, lose_lock_with_mapping
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import is_loadable, map_file, repeat_for
@@ -77,6 +77,14 @@ def test_a_punch_discards_no_store_that_follows_a_load_of_its_hole(cluster, leng
             punch.result()
             with expect_known_failure():
                 assert mapping[0] == 1
+
+
+@mark_known_issue("the count of a thread's dropped pages includes those of other file systems", is_race=True)
+def test_a_punch_beside_loads_from_a_writable_mapping_reports_no_loss(cluster):
+    path = cluster.mount() / "file"
+    path.write_bytes(bytes(BLOCK_SIZE))
+    with map_file(path) as (descriptor, mapping), repeat_in_child(lambda: mapping[0]), expect_known_failure(errno.EIO):
+        punch_and_drop_other_pages(descriptor)
 
 
 @mark_known_issue("no write-back tells the stores of a lost lock's holder from those of another process")

@@ -145,6 +145,15 @@ def test_msync_reports_a_store_that_a_punch_discards_after_a_load_of_its_hole(cl
             assert get_errno(mapping.flush) == (0 if mapping[0] == value else errno.EIO)
 
 
+def punch_and_drop_other_pages(descriptor):
+    for _ in range(50):
+        os.pwrite(descriptor, b"o", 0)
+        with tempfile.TemporaryFile(buffering=0, dir="/var/tmp") as scratch_file:
+            scratch_file.write(b"s")
+            allocate_range(descriptor, PUNCH_MODE, 0, BLOCK_SIZE)
+        os.fsync(descriptor)
+
+
 def test_a_punch_beside_loads_reports_no_loss_although_its_thread_drops_other_dirty_pages(cluster):
     path = cluster.mount() / "file"
     path.write_bytes(bytes(BLOCK_SIZE))
@@ -154,12 +163,7 @@ def test_a_punch_beside_loads_reports_no_loss_although_its_thread_drops_other_di
         mmap.mmap(reader, 0, prot=mmap.PROT_READ) as mapping,
         repeat_in_child(lambda: mapping[0]),
     ):
-        for _ in range(50):
-            os.pwrite(descriptor, b"o", 0)
-            with tempfile.TemporaryFile(buffering=0, dir="/var/tmp") as scratch_file:
-                scratch_file.write(b"s")
-                allocate_range(descriptor, PUNCH_MODE, 0, BLOCK_SIZE)
-            os.fsync(descriptor)
+        punch_and_drop_other_pages(descriptor)
 
 
 @in_each_kernel_mode
