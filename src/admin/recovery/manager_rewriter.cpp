@@ -85,10 +85,12 @@ class ManagerRewriter {
     if (marks.is_shared_client_revoked()) records[0].set_name(std::string(kSharedClientName));
     for (auto& [id, record] : records) {
       const bool is_valid = record.state() != proto::CredentialRecord::REVOKED;
+      // An earlier recovery may have suspended it in place of a revocation.
+      const bool may_be_unnamed = surveyed.may_omit_revocations || record.state() == proto::CredentialRecord::SUSPENDED;
       if (is_valid && is_revoked_after(marks, id, sources_.map.get_epoch())) {
         record.set_state(proto::CredentialRecord::REVOKED);
         result_.revoked_names.push_back(record.name());
-      } else if (is_valid && id != 0 && surveyed.may_omit_revocations && is_in_revocation_filter(marks, id)) {
+      } else if (is_valid && id != 0 && may_be_unnamed && is_in_revocation_filter(marks, id)) {
         record.set_state(proto::CredentialRecord::SUSPENDED);
         result_.suspect_names.insert(record.name());
       } else if (id != 0 && record.state() == proto::CredentialRecord::ACTIVE) {

@@ -287,8 +287,13 @@ Task<Status> restart_trash_retention(ClusterClient& cluster, const Reporter& rep
 Task<Result<bool>> repair_namespace(ClusterClient& cluster, Reporter report) {
   DCFS_CO_ASSIGN_OR_RETURN(const Findings findings, co_await apply_rounds(cluster, Caller::kRecovery, report));
   if (findings.unrepaired_shards.empty()) co_return false;
-  if (findings.has_trash_entries && findings.unrepaired_shards.contains(kRootShard))
-    DCFS_CO_RETURN_IF_ERROR(co_await mark_purged_trash_entries(cluster, report));
+  if (findings.has_trash_entries && findings.unrepaired_shards.contains(kRootShard)) {
+    // A new leader ends the audit, or its export.
+    Status status = co_await mark_purged_trash_entries(cluster, report);
+    for (int round = 1; round < kMaxRoundCount && !status.is_ok(); ++round)
+      status = co_await mark_purged_trash_entries(cluster, report);
+    DCFS_CO_RETURN_IF_ERROR(status);
+  }
   // Servers before release 0.5.0 lack this method.
   if (findings.has_trash_entries) DCFS_CO_RETURN_IF_ERROR(co_await restart_trash_retention(cluster, report));
   for (const ShardId shard : findings.unrepaired_shards) {

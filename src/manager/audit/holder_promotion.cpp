@@ -31,7 +31,11 @@ class MemberMatcher {
       if (members_[slot] == 0 && has_free_domain(record_.drive_ids(slot))) members_[slot] = record_.drive_ids(slot);
     }
     for (DriveId& member : members_) {
-      if (member == 0) member = *std::ranges::find_if(record_.drive_ids(), has_free_domain);
+      if (member != 0) continue;
+      const auto displaced = std::ranges::find_if(record_.drive_ids(), has_free_domain);
+      // Only if two members share a domain.
+      if (displaced == record_.drive_ids().end()) return {record_.drive_ids().begin(), record_.drive_ids().end()};
+      member = *displaced;
     }
     return members_;
   }

@@ -109,8 +109,9 @@ Status check_no_groups(const ManagerState& state, std::span<const DriveId> drive
     const bool is_out = drive.record->state() == proto::OUT;
     if (drive.record->awaits_survey() && !is_out) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "{} may have pieces that the recovered group table does not list yet; drain it first",
-                        describe_drive(*drive.record));
+                        "{} may have pieces that the recovered group table does not list yet; {}",
+                        describe_drive(*drive.record),
+                        drive.is_up() ? "drain it first" : "start its server, or wait until it is out");
     }
     if (drive.groups.empty() && drive.record->awaits_survey() && !is_forced &&
         has_unchecked_recovery(state.get_map())) {

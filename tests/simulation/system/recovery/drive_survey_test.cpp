@@ -94,6 +94,8 @@ TEST_F(DriveSurveyTest, AServerThatHasMissedTheRestoreIsRemovedOnlyAfterFsck) {
   cluster.crash_server(kId);
   erase_stores(list_running_servers(), "0-");
   ASSERT_TRUE(restore().is_ok()) << output;
+  ASSERT_TRUE(cluster.wait_for_server_state(kId, proto::DOWN));
+  EXPECT_THAT(set_mode(proto::REMOVED).get_message(), HasSubstr("wait until it is out"));
   ASSERT_TRUE(cluster.wait_for_server_state(kId, proto::OUT));
   EXPECT_THAT(set_mode(proto::REMOVED).get_message(), HasSubstr("may have pieces"));
   run_fsck();

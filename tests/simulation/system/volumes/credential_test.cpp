@@ -307,6 +307,14 @@ TEST_P(ManyRevocationsTest, ARestoreRevokesNoValidKeyAndRevivesNoRevokedOneSilen
     EXPECT_TRUE((is_reported && index < end_index - kExactCount) || !update_key(index).is_ok()) << index;
   }
   EXPECT_EQ(output.find("may have been revoked") != std::string::npos, GetParam() > kExactCount);
+
+  // The next recovery has a source in which those keys are only suspended.
+  std::vector<ServerId> lost_servers = list_voters(kManagerRaftGroup);
+  lost_servers.resize(3);
+  erase_stores(lost_servers, "0-");
+  output.clear();
+  ASSERT_EQ(recover_quorum().get_message(), "");
+  EXPECT_EQ(output.find(fmt::format("extend {}`", make_name(backup_index))), std::string::npos);
 }
 
 TEST_F(CredentialTest, AQuorumRecoverySaysIfTheDrivesRecordNoRevocation) {

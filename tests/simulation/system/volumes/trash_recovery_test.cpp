@@ -143,6 +143,35 @@ TEST_P(TrashRecoveryTest, AnEntryThatWasPurgedSinceTheBackupIsListedAsPartial) {
     EXPECT_EQ(entry.is_partial(), entry.record().path() != intact_tree) << entry.record().path();
 }
 
+TEST_P(TrashRecoveryTest, ARecoveryOutlastsAFailoverWhileItChecksTheTrash) {
+  const std::string id = add_path(make_tree("/team", 1));
+  ASSERT_TRUE(back_up().is_ok());
+  ASSERT_THAT(purge_entry(id), IsEmpty());
+  run_for(10s);
+  erase_stores(list_running_servers(), "");
+  SimulatedClient& command = cluster.add_unconnected_client(Role::kAdministrator);
+  std::optional<Status> status;
+  command.process->run_function([&] {
+    command.scope->spawn(
+        [&]() -> Task<> { status = co_await recovery::recover_metadata(*command.cluster, make_options(true)); });
+  });
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return output.find("The drives of") != output.npos; }, 1min));
+  // The recovery stores its floors first. The check then waits for the drives.
+  const auto has_generation = [&] {
+    const auto* record = command.cluster->get_map().get_raft_groups().find(get_raft_group_of_shard(kRootShard));
+    return record != nullptr && record->generation().first_term() != 0;
+  };
+  ASSERT_TRUE(cluster.get_simulator().run_until(has_generation, 1min));
+  cluster.set_drives_reachable(command, false);
+  run_for(3s);
+  ASSERT_FALSE(status) << output;
+  cluster.crash_server(cluster.find_leader(get_raft_group_of_shard(kRootShard)));
+  cluster.set_drives_reachable(command, true);
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return status.has_value(); }, 2min));
+  ASSERT_EQ(status->get_message(), "");
+  EXPECT_TRUE(list_entries().at(0).is_partial());
+}
+
 TEST_P(TrashRecoveryTest, ARepeatedPurgeSucceedsUnlessTheEntryWasRestored) {
   const std::string tree = make_tree("/team", 1);
   const std::string id = add_path(tree);
