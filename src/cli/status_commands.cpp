@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "admin/manager_query.h"
+#include "admin/overdue_servers.h"
 #include "admin/status_report.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
@@ -14,11 +15,16 @@ struct StatusOptions {
   bool is_watching = false;
 };
 
+Result<ClusterStatus> fetch_displayed_status(ClientRuntime& client) {
+  DCFS_ASSIGN_OR_RETURN(ClusterStatus status, query_manager<proto::GetClusterStatus>(client));
+  return mark_overdue_servers_down(std::move(status));
+}
+
 // A terminal shows only the newest status. Elsewhere each is appended, as one line if it is JSON.
 Status watch_status(ClientRuntime& client, bool is_json) {
   const bool is_terminal = isatty(STDOUT_FILENO) != 0;
   print_repeatedly([&] {
-    const Result<ClusterStatus> status = query_manager<proto::GetClusterStatus>(client);
+    const Result<ClusterStatus> status = fetch_displayed_status(client);
     const std::string error = status.get_status().get_message();
     if (is_json)
       return dump_json(status.is_ok() ? convert_status_to_json(*status) : nlohmann::ordered_json{{"error", error}}) +
@@ -32,7 +38,7 @@ Status watch_status(ClientRuntime& client, bool is_json) {
 Status print_status(const std::filesystem::path& config_path, StatusOptions options) {
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kClient));
   if (options.is_watching) return watch_status(*client, options.is_json);
-  DCFS_ASSIGN_OR_RETURN(const ClusterStatus status, query_manager<proto::GetClusterStatus>(*client));
+  DCFS_ASSIGN_OR_RETURN(const ClusterStatus status, fetch_displayed_status(*client));
   if (options.is_json) {
     print_json(convert_status_to_json(status));
   } else {

@@ -393,16 +393,13 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
   const FailureDetector& detector = membership_.get_detector();
   description.set_is_unreachable(server.state.is_unreachable());
   description.set_heartbeat_age_ms(detector.get_silence(server.record->id()) / 1ms);
-  // An assumed overload postpones the effects of a silence, but not its report.
   const bool is_overdue = server.record->state() == proto::UP && detector.is_overdue(server.record->id());
-  if (is_overdue) description.mutable_record()->set_state(proto::DOWN);
-  if (description.record().state() == proto::DOWN) {
-    description.set_remaining_grace_ms(std::max<Duration>(detector.get_out_time(server.record->id()) - get_time(), 0s) /
-                                       1ms);
+  if (server.record->state() == proto::DOWN || is_overdue) {
+    const Duration remaining_time = detector.get_out_time(server.record->id()) - get_time();
+    description.set_remaining_grace_ms(std::max<Duration>(remaining_time, is_overdue ? 1ms : 0ms) / 1ms);
   }
   for (auto& [index, drive] : drives) {
     drive.set_index(index);
-    if (is_overdue && drive.state() == proto::UP) drive.set_state(proto::DOWN);
     *description.add_drives() = std::move(drive);
   }
   return description;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/manager_query.h"
+#include "admin/overdue_servers.h"
 #include "client/volume/usage.h"
 #include "client/volume/volume_calls.h"
 #include "cluster/client_statistics.h"
@@ -78,6 +79,7 @@ Task<Result<std::shared_ptr<const Observation>>> Poller::observe_cluster() {
   observation.clients = std::move(*response.mutable_statistics());
   observation.wall_time = std::chrono::floor<std::chrono::milliseconds>(Duration(client_.get_loop().get_wall_time()));
   DCFS_CO_ASSIGN_OR_RETURN(observation.status, co_await query_manager<proto::GetClusterStatus>(cluster));
+  observation.status = mark_overdue_servers_down(std::move(observation.status));
   DCFS_CO_ASSIGN_OR_RETURN(observation.events, co_await query_manager<proto::ListEvents>(cluster));
   // The manager of an earlier release lacks this method.
   const auto ranking = co_await cluster.call_leader<proto::GetBusiestClients>(kManagerRaftGroup, {}, kPollInterval);

@@ -554,3 +554,17 @@ def test_a_majority_of_silent_servers_is_down_after_2_seconds(prepare_cluster):
         cluster.signal_server(server_id, signal.SIGSTOP)
     time.sleep(4)
     assert sum(server["state"] == "down" for server in cluster.get_status()["servers"]) == len(server_ids)
+
+
+def test_maintenance_is_refused_beside_a_majority_of_silent_servers(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=1", "--set", "membership.down_timeout=1s", servers=24, drive_size="64MiB")
+    (cluster.mount() / "file").write_bytes(make_data(16 * MIB, 1))
+    cluster.wait_until_healthy()
+    replica_servers = cluster.list_leaders_first()
+    for server_id in set(range(24)) - set(replica_servers):
+        cluster.signal_server(server_id, signal.SIGSTOP)
+    time.sleep(1.5)
+    result = cluster.run_client_command("maintenance enter", "--server", replica_servers[-1], check=False)
+    assert result.returncode != 0
+    assert "not at full redundancy" in result.stderr

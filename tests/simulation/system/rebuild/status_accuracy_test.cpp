@@ -1,6 +1,7 @@
 // The status and the refusals of commands must not understate what the manager knows, or has yet to find out.
 #include <gmock/gmock.h>
 
+#include "admin/overdue_servers.h"
 #include "admin/recovery/backup.h"
 #include "admin/service_modes.h"
 #include "admin/status_report.h"
@@ -143,7 +144,7 @@ TEST(SilentMajorityTest, TheClusterIsNotHealthyAfterTheDownTimeout) {
   fixture.run_for(2500ms);
   EXPECT_NE(fixture.get_status().health(), ClusterStatus::HEALTHY);
   EXPECT_TRUE(fixture.get_status().is_counting_stripes());
-  const ClusterStatus::Response later_status = fixture.get_status();
+  const ClusterStatus::Response later_status = mark_overdue_servers_down(fixture.get_status());
   for (const ClusterStatus::Server& server : later_status.servers()) {
     const proto::Availability state =
         std::ranges::count(silent_servers, server.record().id()) > 0 ? proto::DOWN : proto::UP;
