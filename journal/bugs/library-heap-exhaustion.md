@@ -14,14 +14,16 @@ the buffer pool threw without calling the handler, which it now does: `BufferPoo
 It still aborted after 25 s of a call (E36), because the thread that could free memory may be that caller. Release 0.5.2 narrows that:
 
 - A call in progress gets memory from a reserve of 32 untouched mappings of 1 MiB, which are unmapped one by one and mapped again after the call. So a single thread can close its files and exit.
-- The calling thread uses the reserve where it cannot return `ENOMEM`: in `close`, `fork`, `exit` and the destructors. Those had aborted at once, or left a lock behind.
+- The calling thread uses the reserve too, because it cannot return `ENOMEM` from `close`, `fork`, `exit` or a destructor, such as that of a buffer. Those had aborted at once, or left a lock behind.
 - The 25 s count only while no thread of the application uses the processor.
 - The first test of that found further immediate aborts: the mapping of the zero buffer, and allocations of OpenSSL and libgcrypt for a new connection. They now call the new-handler.
   From reading: a certificate whose verification lacked memory counted as a refused credential, and `dcfs_submit_reads` could return `ENOMEM` for reads that it had queued.
+- The tester of these fixes (a model) found another: a call whose posting failed destroyed an unsatisfied `std::promise`, whose destructor allocates. `CallEvent` replaces it.
+  `test_a_call_gives_enomem_whichever_of_its_allocations_fails` shows that.
 
 It costs 32 MiB of address space for each process. With two copies of the library, the handler of the later one waits for both, without the other's reserve.
 
-**Open (E36):** A call that needs more than the reserve, or whose reserve another thread has taken, aborts an idle process after 25 s. Catching the exception
+**Open (E36):** A call that needs more than the reserve, or whose reserve another thread has taken, aborts an idle process after 25 s, or any process at once if a destructor on the calling thread fails. Catching the exception
 in the loop would continue with half-updated state, and could commit wrong data. Stopping the loop for good and returning `ENOMEM` was designed but not built: the
 loop allocates under mutexes that callers need, such as a read queue's, so the abort would become a hang. An application that sets its own new-handler later replaces this one.
 

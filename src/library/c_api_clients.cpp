@@ -165,7 +165,6 @@ int dcfs_write_file(dcfs_client* client, const char* path, const void* data, siz
                           }));
     library::File file(client->connection, opened, flags);
     const Status write_status = file.write(bytes);
-    const ReserveScope reserve;
     const Status close_status = file.close();
     return write_status.is_ok() ? close_status : write_status;
   });

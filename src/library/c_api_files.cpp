@@ -40,10 +40,7 @@ int dcfs_readdir(dcfs_directory* directory, dcfs_directory_entry* entry) {
 int dcfs_closedir(dcfs_directory* directory) { return delete_object(directory); }
 
 int dcfs_close(dcfs_file* file) {
-  return call_on_object(file, [&] {
-    const ReserveScope reserve;  // Nobody can repeat the call.
-    return std::unique_ptr<dcfs_file>(file)->close();
-  });
+  return call_on_object(file, [&] { return std::unique_ptr<dcfs_file>(file)->close(); });
 }
 
 ssize_t dcfs_pread(dcfs_file* file, void* buffer, size_t length, int64_t offset) {

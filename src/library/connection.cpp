@@ -19,6 +19,7 @@
 #include "common/log.h"
 #include "common/scope_exit.h"
 #include "common/timeouts.h"
+#include "library/call_event.h"
 #include "library/heap_exhaustion.h"
 #include "runtime/tcp/socket_address.h"
 
@@ -74,7 +75,6 @@ ProcessState& get_process_state() {
 // A lock that another thread holds at the fork would stay locked in the child, and hang a new client there.
 void prepare_fork() {
   const BlockingCall call;
-  const ReserveScope reserve;
   ProcessState& state = get_process_state();
   state.mutex.lock();
   if (state.is_exiting) return;
@@ -85,7 +85,6 @@ void prepare_fork() {
 
 void resume_after_fork() {
   const BlockingCall call;
-  const ReserveScope reserve;
   ProcessState& state = get_process_state();
   if (!state.is_exiting) {
     state.pause.reset();
@@ -198,7 +197,6 @@ Result<std::shared_ptr<Connection>> Connection::create(const std::filesystem::pa
 
 void Connection::destroy(Connection* connection) {
   if (!connection->check_usable().is_ok()) return;
-  const ReserveScope reserve;
   // Without the mutex, because it takes seconds in an outage.
   const Status status = connection->run_call([&] { return connection->runtime_->stop_file_system(); });
   ProcessState& state = get_process_state();
@@ -213,7 +211,6 @@ void Connection::destroy(Connection* connection) {
 // Leaves the loops paused, because the libraries that they use are about to be torn down.
 void Connection::disconnect_all() {
   const BlockingCall call;
-  const ReserveScope reserve;
   ProcessState& state = get_process_state();
   const std::lock_guard lock(state.mutex);
   if (state.is_exiting) return;
@@ -263,7 +260,6 @@ void Connection::remove_shutdown_handler(const void* owner) {
 }
 
 void Connection::post_reliably(const std::function<void()>& function) {
-  const ReserveScope reserve;
   while (true) {
     try {
       return post(function);
@@ -275,15 +271,15 @@ void Connection::post_reliably(const std::function<void()>& function) {
 
 bool Connection::try_complete_task(Task<> task, WritePayload* payload) {
   // The future also becomes ready if the promise is destroyed, with the posted function or with the cancelled task.
-  using Promise = std::shared_ptr<std::promise<void>>;
+  using Promise = std::shared_ptr<CallEvent>;
   const auto run = [](Task<> inner, bool* is_complete, Promise finished, std::shared_ptr<void> copy_request) -> Task<> {
     co_await Task<>(std::move(inner));
     copy_request.reset();
     *is_complete = true;
-    finished->set_value();
+    finished->notify_waiter();
   };
   bool is_complete = false;
-  auto promise = std::make_shared<std::promise<void>>();
+  auto promise = std::make_shared<CallEvent>();
   const std::future<void> future = promise->get_future();
   post(
       [&, promise = std::move(promise), copy_request = payload != nullptr ? payload->begin_call() : nullptr]() mutable {

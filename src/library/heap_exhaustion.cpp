@@ -40,7 +40,7 @@ std::atomic<uint64_t> last_application_ticks = 0;
 std::array<std::atomic<void*>, kReserveChunkCount> reserve_chunks;
 std::atomic<bool> is_reserve_incomplete = false;
 
-pthread_key_t get_reserve_scope_key() {
+pthread_key_t get_current_call_key() {
   static const pthread_key_t key = [] {
     pthread_key_t created{};
     DCFS_CHECK(pthread_key_create(&created, nullptr) == 0);
@@ -133,7 +133,7 @@ bool may_memory_be_freed() {
 void handle_allocation_failure() {
   const bool is_client = is_client_thread();
   const bool may_use_reserve =
-      is_client ? blocking_call_count > 0 : pthread_getspecific(get_reserve_scope_key()) != nullptr;
+      is_client ? blocking_call_count > 0 : pthread_getspecific(get_current_call_key()) != nullptr;
   if (may_use_reserve && try_release_reserve_chunk()) return;
   if (is_client && may_memory_be_freed()) return std::this_thread::sleep_for(kAllocationRetryDelay);
   const std::new_handler handler = previous_handler;
@@ -143,19 +143,17 @@ void handle_allocation_failure() {
 
 }  // namespace
 
-BlockingCall::BlockingCall() { ++blocking_call_count; }
+BlockingCall::BlockingCall() : outer_call_(pthread_getspecific(get_current_call_key())) {
+  pthread_setspecific(get_current_call_key(), this);
+  ++blocking_call_count;
+}
 
 BlockingCall::~BlockingCall() {
+  pthread_setspecific(get_current_call_key(), outer_call_);
   if (--blocking_call_count == 0 && is_reserve_incomplete && is_reserve_incomplete.exchange(false)) fill_reserve();
 }
 
 void BlockingCall::forget_all() { blocking_call_count = 0; }
-
-ReserveScope::ReserveScope() : outer_scope_(pthread_getspecific(get_reserve_scope_key())) {
-  pthread_setspecific(get_reserve_scope_key(), this);
-}
-
-ReserveScope::~ReserveScope() { pthread_setspecific(get_reserve_scope_key(), outer_scope_); }
 
 void install_new_handler() {
   fill_reserve();

@@ -8,6 +8,7 @@ void install_new_handler();
 
 // Spans a call in which a thread of the application may wait for a client. That thread may be the only one that could
 // free memory, so the client then uses the memory reserve. After that it waits only while the application runs.
+// The calling thread uses the reserve too, because its destructors allocate, as for the release of a buffer.
 class BlockingCall {
  public:
   BlockingCall();
@@ -17,18 +18,9 @@ class BlockingCall {
 
   // For a forked child, which lacks the other threads.
   static void forget_all();
-};
-
-// Spans a part of a BlockingCall that cannot report ENOMEM, such as a destructor. Its thread uses the reserve too.
-class ReserveScope {
- public:
-  ReserveScope();
-  ReserveScope(const ReserveScope&) = delete;
-  ReserveScope& operator=(const ReserveScope&) = delete;
-  ~ReserveScope();
 
  private:
-  void* outer_scope_;
+  void* outer_call_;
 };
 
 }  // namespace dcfs::library

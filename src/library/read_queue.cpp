@@ -1,7 +1,5 @@
 #include "library/read_queue.h"
 
-#include "library/heap_exhaustion.h"
-
 namespace dcfs::library {
 namespace {
 
@@ -23,7 +21,6 @@ ReadQueue::ReadQueue(std::shared_ptr<Connection> connection, size_t depth)
 
 // The loop cancels the reads after it has run the functions that submit() has posted, or else in fail_reads().
 ReadQueue::~ReadQueue() {
-  const ReserveScope reserve;
   std::ignore = connection_->run_task([this](FileSystem&) -> Task<Status> {
     tasks_.cancel();
     co_return {};

@@ -37,7 +37,7 @@ DataLoader WritePayload::make_loader() {
 
 std::shared_ptr<void> WritePayload::begin_call() {
   if (!is_deferred_) return nullptr;
-  auto request = std::make_shared<std::promise<void>>();
+  auto request = std::make_shared<CallEvent>();
   request_ = request;
   requested_ = request->get_future();
   return request;
@@ -54,7 +54,7 @@ Task<Buffer> WritePayload::load_data() {
   const Buffer copy = target_ = Buffer::allocate(bytes_.size());
   const Future<bool> is_copied;
   on_copied_ = [is_copied] { is_copied.set(true); };
-  request_.lock()->set_value();
+  request_.lock()->notify_waiter();
   co_await is_copied.wait();
   co_return copy;
 }

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "client/types/file_types.h"
+#include "library/call_event.h"
 
 namespace dcfs::library {
 
@@ -41,7 +42,7 @@ class WritePayload {
   uint64_t charged_bytes_ = 0;
   bool is_deferred_ = false;
   Buffer data_;
-  std::weak_ptr<std::promise<void>> request_;
+  std::weak_ptr<CallEvent> request_;
   std::future<void> requested_;
   // The loop sets these two before it fulfils `request_`.
   Buffer target_;

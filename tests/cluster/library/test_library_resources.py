@@ -230,6 +230,9 @@ int main(int, char** arguments) {
   const rlimit limit{page_count * getpagesize(), RLIM_INFINITY};
   setrlimit(RLIMIT_AS, &limit);
   exhaust_heap();
+  static char block[4096];
+  if (dcfs_pwrite(files[0], block, sizeof(block), 4) != sizeof(block) || dcfs_ftruncate(files[0], 4) != 0) return 5;
+  exhaust_heap();
   if (dcfs_close(files[0]) != 0) return 3;
   exhaust_heap();
   if (dcfs_destroy_read_queue(queue) != 0) return 4;
@@ -244,6 +247,47 @@ int main(int, char** arguments) {
 def test_a_single_thread_can_close_fork_and_exit_with_an_exhausted_heap(cluster, client, tmp_path):
     run_command(compile_program(SINGLE_THREAD_PROGRAM, tmp_path), cluster.config, timeout=60)
     assert read_file(client, "/closed") == read_file(client, "/open") == b"data"
+
+
+def test_a_call_gives_enomem_whichever_of_its_allocations_fails(cluster, tmp_path):
+    source = r"""
+#include <fcntl.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <new>
+
+#include "dcfs/dcfs.hpp"
+
+thread_local int remaining_count = -1;
+
+void* operator new(size_t size) {
+  if (remaining_count == 0) throw std::bad_alloc();
+  if (remaining_count > 0) --remaining_count;
+  return std::malloc(size);
+}
+
+bool succeeds_after_enomem(auto call) {
+  for (int count = 0;; ++count) {
+    remaining_count = count;
+    const auto result = call();
+    remaining_count = -1;
+    if (result != -ENOMEM) return result >= 0 && count > 0;
+  }
+}
+
+int main(int, char** arguments) {
+  const dcfs::Client client(arguments[1]);
+  const dcfs::File file = client.open("/file", O_CREAT | O_RDWR);
+  struct stat status;
+  char byte = 0;
+  if (!succeeds_after_enomem([&] { return dcfs_stat(client.get(), "/", &status); })) return 1;
+  if (!succeeds_after_enomem([&] { return dcfs_pwrite(file.get(), "x", 1, 0); })) return 2;
+  if (!succeeds_after_enomem([&] { return dcfs_pread(file.get(), &byte, 1, 0); })) return 3;
+  return byte == 'x' ? 0 : 4;
+}
+"""
+    run_command(compile_program(source, tmp_path), cluster.config, timeout=60)
 
 
 def test_a_client_survives_a_failed_allocation_in_openssl(cluster, tmp_path):
