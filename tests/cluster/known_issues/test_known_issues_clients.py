@@ -88,3 +88,27 @@ def test_a_failover_beside_a_silent_client_delays_no_page_fault_by_over_2_second
             duration = time.monotonic() - start_time
     with expect_known_failure():
         assert duration < 2
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@mark_known_issue("a chown is repeated, with a recall of all pages, whenever another one has come first", is_race=True)
+def test_concurrent_chowns_of_a_mapped_file_take_at_most_5_seconds(cluster):
+    def measure_longest_call(rank, mount, wait_for_ranks):
+        durations = [0]
+        with open(mount / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+            wait_for_ranks()
+            end_time = time.monotonic() + 6
+            while (start_time := time.monotonic()) < end_time:
+                if rank < len(mounts):
+                    os.chown(mount / "file", 70000 + 10 * len(durations) + rank, -1)
+                    durations.append(time.monotonic() - start_time)
+                else:
+                    assert mapping[0] == 0
+                    time.sleep(0.02)
+        return max(durations)
+
+    mounts = [cluster.mount() for _ in range(3)]
+    (mounts[0] / "file").write_bytes(bytes(4096))
+    duration = max(run_ranks(measure_longest_call, mounts * 2))
+    with expect_known_failure():
+        assert duration < 5
