@@ -522,6 +522,16 @@ def test_a_copy_of_a_growing_file_on_another_mount_writes_only_its_count(paths):
     run_in_children(lambda function: function(), zip([copy_sources, load_pages]))
 
 
+@contextlib.contextmanager
+def keep_loading_block(path, block_index):
+    with (
+        open(path, "rb") as file,
+        mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping,
+        repeat_in_child(lambda: mapping[block_index * BLOCK_SIZE]),
+    ):
+        yield
+
+
 @requires_root
 @pytest.mark.parametrize("is_target_mapped", [False, True])
 def test_a_copy_that_a_signal_ends_writes_only_its_count(cluster, paths, tmp_path, request, is_target_mapped):
@@ -534,9 +544,7 @@ def test_a_copy_that_a_signal_ends_writes_only_its_count(cluster, paths, tmp_pat
         open_descriptor(paths[0], os.O_WRONLY) as target,
         open_descriptor(paths[1], os.O_WRONLY) as other,
         concurrent.futures.ThreadPoolExecutor(1) as pool,
-        open(paths[0], "rb") as file,
-        mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping,
-        repeat_in_child(lambda: mapping[16 * BLOCK_SIZE]) if is_target_mapped else contextlib.nullcontext(),
+        keep_loading_block(paths[0], 16) if is_target_mapped else contextlib.nullcontext(),
     ):
         thread_id = pool.submit(threading.get_ident).result()
         os.write(other, b"o" * FILE_SIZE)
