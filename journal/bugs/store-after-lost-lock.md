@@ -11,6 +11,7 @@
 - **Rejected.** Failing the other process's read would raise `SIGBUS` in programs that only load, for as long as an idle holder lives.
 - **Cost.** Beside a holder that has page faults, up to 1 s of other processes' stores to that file are discarded too, with `EIO`. Mappings on that mount can show the holder's stores until then.
   While any lock is lost, the first page read after each open or close of a file with an `O_RDWR` descriptor lists the descriptors of all processes. On a busy host that took about 0.1 s.
-- **Remains.** A holder that gets a descriptor of the file through a socket after that listing is not noticed.
+- **Remains.** A holder that gets a descriptor of the file through a socket after that listing is not noticed, nor one whose main thread has exited, both from reading.
+  Nor is a child whose descriptors the mount may not read: counting each such opener as a holder discarded the stores of other processes. `test_an_untraced_child_with_a_lost_lock_changes_no_loaded_page` is an expected failure.
 - **Tests.** `test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has_loaded`, `test_a_child_that_has_inherited_a_lost_lock_and_a_mapping_changes_no_loaded_page`,
   `test_stores_survive_beside_an_idle_holder_of_a_lost_lock_and_after_its_close`, `test_stores_survive_beside_a_process_that_polls_a_lost_lock`.

@@ -38,7 +38,7 @@ struct Caller {
   std::function<bool()> is_cancelled = {};  // Optional. Withdraws a change that its shard has not logged.
 };
 
-// For a read of pages. True if no mapping that could store to them has been found.
+// For a read of pages. True if no mapping can store to them.
 using LoadPredicate = std::function<Task<bool>()>;
 
 struct NewInode {

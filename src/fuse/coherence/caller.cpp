@@ -43,10 +43,10 @@ std::optional<bool> LockAttribution::is_holder(const std::shared_ptr<CallerDescr
                                                const LockHolder& lock) {
   if (!caller->process_id) caller->process_id = get_process_id(caller->thread_id);
   // The kernel's own requests have no thread.
-  if (caller->process_id == lock.process_id || caller->thread_id == 0) return true;
+  if (caller->process_id == lock.process_id || (caller->thread_id == 0 && !caller->is_running)) return true;
   if (!std::exchange(caller->is_requested, true)) listings_.spawn(list_caller_descriptors(caller));
   if (!caller->is_listed) return std::nullopt;
-  if (!caller->counts) return true;
+  if (!caller->counts) return !caller->is_running;
   const auto count = caller->counts->find(lock.inode);
   if (count == caller->counts->end()) return false;
   const auto later_open_count = std::count_if(caller->later_opens.lower_bound({lock.inode, 0}),

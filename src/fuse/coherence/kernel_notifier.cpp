@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ranges>
 
 #include "client/types/posix_types.h"
 #include "common/scope_exit.h"
@@ -119,14 +120,31 @@ void KernelNotifier::probe_write_backs(InodeId inode, std::vector<Range> ranges,
   threads_->start(probe, std::move(on_completion));
 }
 
-Task<bool> KernelNotifier::is_mapped_writable_by_opener(InodeId inode) {
-  std::set<uint32_t> process_ids;
-  for (auto entry = openers_->lower_bound({inode, 0}); entry != openers_->lower_bound({inode + 1, 0}); ++entry)
-    process_ids.insert(entry->second);
-  const std::optional<bool> is_mapped = co_await inspect_process([=, device = mount_point_.get_device()] {
-    return std::ranges::any_of(process_ids, [&](uint32_t id) { return has_writable_mapping(id, device, inode); });
+// The openers are inspected even if their descriptors are unreadable.
+Task<bool> KernelNotifier::may_be_mapped_writable(InodeId inode) {
+  const auto list_openers = [this, inode] {
+    return std::ranges::subrange(openers_->lower_bound({inode, 0}), openers_->lower_bound({inode + 1, 0}));
+  };
+  const auto is_traceable = [this](const auto& opener) { return traceable_handles_.contains(opener.first.second); };
+  if (!std::ranges::all_of(list_openers(), is_traceable)) co_return true;
+  const dev_t device = mount_point_.get_device();
+  const auto processes = std::make_shared<std::map<uint32_t, bool>>();
+  co_await run_function([=] { *processes = list_processes_on_device(device, inode); });
+  for (const auto& [handle, process_id] : list_openers()) (*processes)[process_id] = true;
+  const std::optional<bool> is_mapped = co_await inspect_process([=] {
+    return std::ranges::any_of(*processes, [&](const auto& process) {
+      return process.second && has_writable_mapping(process.first, device, inode).value_or(true);
+    });
   });
-  co_return is_mapped.value_or(true);
+  co_return is_mapped.value_or(true) || !std::ranges::all_of(list_openers(), is_traceable);
+}
+
+void KernelNotifier::set_mappings_traceable(FileHandle handle, bool are_traceable) {
+  if (are_traceable) {
+    traceable_handles_.insert(handle);
+  } else {
+    traceable_handles_.erase(handle);
+  }
 }
 
 // The call needs no open file and no permission, and has no effect: the mount supports no name in this namespace.

@@ -58,8 +58,11 @@ class KernelNotifier {
     };
     co_return co_await run_with_deadline(run(), get_time() + timeouts::kSessionTerm);
   }
-  // True if a process that has opened the file has_writable_mapping() of it, or if that inspection times out.
-  Task<bool> is_mapped_writable_by_opener(InodeId inode);
+  // False only if no process has a mapping of the file that can store.
+  Task<bool> may_be_mapped_writable(InodeId inode);
+  // Tells whether each such mapping of `handle` is known to be in a process that has a descriptor of it. That holds
+  // from its open until the first close, and always if it dirties no page.
+  void set_mappings_traceable(FileHandle handle, bool are_traceable);
   // Sends a REMOVEXATTR request under the inode's lock. When it returns true, the mount has received all requests of
   // the write calls that were in progress. Returns false if InodeOpener fails.
   Task<bool> try_wait_for_write_calls(InodeId inode);
@@ -92,6 +95,7 @@ class KernelNotifier {
   const MountPoint mount_point_;
   const std::shared_ptr<const OpenerProcessIds> openers_;
   const std::shared_ptr<DescriptorIndex> descriptors_ = std::make_shared<DescriptorIndex>();
+  std::set<FileHandle> traceable_handles_;
   ReadReplyDelays read_reply_delays_;
   const std::shared_ptr<std::multiset<InodeId>> awaited_inodes_ = std::make_shared<std::multiset<InodeId>>();
 };

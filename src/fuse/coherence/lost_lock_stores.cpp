@@ -79,7 +79,7 @@ Task<> LostLockStores::inspect_process(InodeId inode, std::shared_ptr<Search> se
   const std::optional<bool> can_store =
       co_await notifier_.inspect_process([=, has_handle = process.has_read_write_handle, device = device_] {
         if (process_id != 0 && get_thread_status(process_id).state == ThreadStatus::State::kExited) return false;
-        return has_handle || has_writable_mapping(process_id, device, inode);
+        return has_handle || has_writable_mapping(process_id, device, inode).value_or(false);
       });
   // A later fork changes the count, and another listing finds the children so far. Those get no count.
   if (can_store != false && process.is_from_first_listing) {

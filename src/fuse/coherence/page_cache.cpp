@@ -66,7 +66,7 @@ Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint
       const std::optional<SystemCall> call = co_await wait_for_system_call(thread, inspection_workers_);
       if (!call || !call->is_splice()) co_return false;
     }
-    co_return !co_await notifier_.is_mapped_writable_by_opener(inode);
+    co_return !co_await notifier_.may_be_mapped_writable(inode);
   };
   while (true) {
     DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,

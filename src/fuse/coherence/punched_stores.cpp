@@ -34,7 +34,7 @@ Task<> PunchedStores::wait_for_checks(InodeId inode) {
 Task<> PunchedStores::check_punch(std::multiset<InodeId>::iterator check, Punch punch) {
   const auto is_unchanged = [punch] { return get_cancelled_write_bytes(punch.thread) == punch.cancelled_bytes; };
   if (co_await notifier_.inspect_process(is_unchanged) != true &&
-      (punch.has_dirtying_reader || co_await notifier_.is_mapped_writable_by_opener(*check))) {
+      (punch.has_dirtying_reader || co_await notifier_.may_be_mapped_writable(*check))) {
     file_system_.report_lost_stores(
         *check, make_error(ErrorCode::kIoError, "a punch at offset {} of inode {} has discarded stores into its hole",
                            punch.hole.begin, to_inode_number(*check)));

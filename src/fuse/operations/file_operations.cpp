@@ -144,6 +144,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
     open_files_[handle].handle_registration = std::move(handle_registration);
     locks_.record_open(inode, handle, process_id);
     if (flags.may_dirty_pages) state_.lost_lock_stores.record_open(inode);
+    state_.notifier.set_mappings_traceable(handle, true);
     if (file_system_.has_lost_lock(inode)) state_.lock_attribution->record_open_after_loss(inode, handle, process_id);
     if (flags.is_writable) {
       state_.truncation_guard.add_writable_handle(inode);
@@ -511,6 +512,7 @@ Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_in
   }
   state_.split_io_tracker.end_call(inode, request.get_caller().pid);
   state_.lock_attribution->record_close(inode, file.fh, request.get_caller().pid);
+  if (file_system_.may_dirty_pages(file.fh)) state_.notifier.set_mappings_traceable(file.fh, false);
   // The locks must be released even if the request is cancelled.
   const Future<Status> result;
   open_files_.at(file.fh).flushes.spawn(
@@ -550,6 +552,7 @@ Task<Status> FileOperations::release(Request& request, InodeId inode, fuse_file_
   if (open_files_.at(file.fh).flags.is_writable) state_.truncation_guard.remove_writable_handle(inode);
   const std::optional<FileHandle> second_handle = open_files_.extract(file.fh).mapped().second_handle;
   Status status = co_await locks_.release_open_file_locks(inode, file);
+  state_.notifier.set_mappings_traceable(file.fh, false);
   co_await state_.lost_lock_stores.record_close(inode);
   file_system_.get_restart_log().erase({client::RestartRecord::kFileHandle, {file.fh}});
   for (const std::optional<FileHandle> handle : {second_handle, std::optional(file.fh)}) {

@@ -42,8 +42,10 @@ std::map<uint32_t, bool> list_processes_on_device(dev_t device, InodeId inode) {
   return processes;
 }
 
-bool has_writable_mapping(uint32_t process_id, dev_t device, InodeId inode) {
+std::optional<bool> has_writable_mapping(uint32_t process_id, dev_t device, InodeId inode) {
   const auto maps = CallerInspector::get_current().open_file(process_id, "maps");
+  // A process whose main thread has exited shows none.
+  if (maps->peek() == std::istream::traits_type::eof()) return std::nullopt;
   // A line starts like "7f00-7f80 rw-s 1000 00:2f 42", with the offset, the device and the inode number.
   const std::string file = fmt::format(" {:02x}:{:02x} {} ", major(device), minor(device), to_inode_number(inode));
   for (std::string line; std::getline(*maps, line);) {

@@ -18,7 +18,8 @@ std::map<uint32_t, bool> list_processes_on_device(dev_t device, InodeId inode);
 // locked. Both can wait for a request to this mount.
 
 // True if the process has a shared mapping of an O_RDWR descriptor of `inode`, which mprotect(2) can make writable.
-bool has_writable_mapping(uint32_t process_id, dev_t device, InodeId inode);
+// Returns nothing if its mappings are unreadable.
+std::optional<bool> has_writable_mapping(uint32_t process_id, dev_t device, InodeId inode);
 // Of all its threads. The first access of a process to a new page is a fault, even if the page is cached.
 std::optional<uint64_t> get_page_fault_count(uint32_t process_id);
 // Returns the bytes of the dirty pages that the thread has dropped. It needs a kernel with I/O accounting.

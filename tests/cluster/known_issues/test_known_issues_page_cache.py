@@ -5,11 +5,12 @@ import ctypes
 import errno
 import mmap
 import os
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MIB, Cluster, wait_until
+from harness import MIB, Cluster, run_command, wait_until
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import BLOCK_SIZE, LIBC, allocate_range, open_descriptor, requires_root, run_in_children
 from test_cached_reads import (
@@ -19,7 +20,7 @@ from test_cached_reads import (
 )
 from test_cached_sizes import get_cached_size, read_with_sendfile
 from test_late_replies import PUNCH_MODE, create_late_executor, punch_and_drop_other_pages
-from test_lock_loss import get_errno, lose_lock_with_mapping
+from test_lock_loss import LOADER_SCRIPT, get_errno, lose_lock_with_mapping
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import is_loadable, map_file, repeat_for
 from test_mount_restart import crash_and_restart, list_process_ids
@@ -85,6 +86,17 @@ def test_a_punch_beside_loads_from_a_writable_mapping_reports_no_loss(cluster):
     path.write_bytes(bytes(BLOCK_SIZE))
     with map_file(path) as (descriptor, mapping), repeat_in_child(lambda: mapping[0]), expect_known_failure(errno.EIO):
         punch_and_drop_other_pages(descriptor)
+
+
+@mark_known_issue("the mount cannot find an untraced process that has inherited a lock and a mapping", is_race=True)
+def test_an_untraced_child_with_a_lost_lock_changes_no_loaded_page(cluster):
+    cluster.drop_mount_capabilities("sys_ptrace")
+    mounts = cluster.mount(), cluster.mount()
+    launcher = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
+    with lose_lock_with_mapping(cluster, mounts) as evaluate:
+        run_command(*launcher, sys.executable, "-c", LOADER_SCRIPT, mounts[0] / "mapped")
+        with expect_known_failure():
+            assert evaluate("store()") == "False"
 
 
 @mark_known_issue("no write-back tells the stores of a lost lock's holder from those of another process")

@@ -403,6 +403,26 @@ def test_stores_survive_beside_an_idle_holder_of_a_lost_lock_and_after_its_close
     assert (mounts[1] / "mapped").read_bytes() == b"\0ls"
 
 
+@requires_root
+def test_an_untraced_opener_of_a_mapped_file_is_no_holder_of_a_lost_lock(cluster):
+    cluster.drop_mount_capabilities("sys_ptrace")
+    paused_mount, mount = cluster.mount(), cluster.mount()
+    for name in ("lock", "mapped"):
+        (mount / name).write_bytes(b"old")
+    script = "import mmap, os; m = mmap.mmap(os.open('mapped', os.O_RDWR), 0); m[:] = b'new'; m.flush()"
+    command = ["flock", "lock", "bash", "-c", "echo locked; read"]
+    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        holder.stdout.readline()
+        # Without the capability that the mount lacks, the writer can be traced.
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"), open(paused_mount / "mapped", "r+b"):
+            launcher = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
+            with subprocess.Popen([*launcher, sys.executable, "-c", script], cwd=paused_mount) as writer:
+                while writer.poll() is None:
+                    mmap.mmap(-1, 1)[0] = 1  # A page fault.
+            assert writer.returncode == 0
+    assert (mount / "mapped").read_bytes() == b"new"
+
+
 FORKING_HOLDER_SCRIPT = """
 import contextlib, fcntl, mmap, os, sys, time
 

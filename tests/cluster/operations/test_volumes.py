@@ -1,5 +1,6 @@
 """Volumes, quotas and usage through the commands, a mount and the Python package."""
 
+import ctypes
 import errno
 import json
 import mmap
@@ -8,7 +9,7 @@ import time
 
 import pytest
 from harness import KIB, MIB, import_package, make_data, run_command, wait_until
-from system_calls import expect_errno, open_descriptor
+from system_calls import LIBC, expect_errno, open_descriptor, run_in_child
 
 
 def get_usage(cluster, path, *flags):
@@ -183,3 +184,27 @@ def test_sendfile_reads_a_hole_in_a_full_volume(cluster, tmp_path):
         # A mapping could fill the hole through the loaded pages.
         with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0), expect_errno(errno.EDQUOT):
             os.sendfile(target.fileno(), source, 2 * MIB + MIB // 2, MIB // 4)
+
+
+@pytest.mark.parametrize("closes_descriptor", [False, True])
+def test_no_load_lets_the_mapping_of_a_child_fill_a_hole_in_a_full_volume(cluster, tmp_path, closes_descriptor):
+    cluster.run_client_command("volume create", "team")
+    path = cluster.mount() / "team/file"
+    path.write_bytes(bytes(2 * MIB))
+    os.truncate(path, 4 * MIB)
+    cluster.run_client_command("volume set", "team", "--byte-limit", "1MiB")
+    wait_until(lambda: os.statvfs(path).f_bavail == 0)
+
+    def map_and_load(descriptor):
+        LIBC.mmap(None, ctypes.c_size_t(4 * MIB), mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+        if closes_descriptor:
+            os.close(descriptor)
+        with expect_errno(errno.EDQUOT):
+            os.sendfile(target.fileno(), source, 3 * MIB, MIB)
+
+    with (
+        open_descriptor(path, os.O_RDWR) as writer,
+        open_descriptor(path, os.O_RDONLY) as source,
+        open(tmp_path / "copy", "wb") as target,
+    ):
+        run_in_child(map_and_load, writer)
