@@ -15,4 +15,8 @@ Three `O_SYNC` writes and two closes of later handles succeeded, and then the fi
 took that `fsync` for the sixth. The simulation now marks closes and synchronous writes. They no longer count as the first `fsync`, and may no longer report such a loss themselves.
 With that change, the seed passes with the same trace hash. `dcfs bench faults` does not mark them.
 
-**Test:** `HistoryCheckerTest.OnlyTheNextSyncMayReportALossThatFollowsATimeout`, `HistoryCheckerTest.ACloseNeitherReportsNorHidesALossThatFollowsATimeout`.
+**Seed 8100223** at commit 06d8f0a1 had no timeout. Client 4 wrote through handle 2 at 1001.8, was cut off from the drives, and was rightly fenced at 1027.1. Its reads and writes failed,
+but it called neither `fsync` nor `close` on that handle, so the first `fsync` of handle 41 reported the loss at 1036.0, as promised. The checker now also allows that: the first `fsync` of a handle, if an earlier
+write of its client was unsynced in an outage of that client in which another one needed the file, and no sync or truncation to 0 came between. The seed passes with the same trace hash.
+
+**Test:** `HistoryCheckerTest.OnlyTheFirstReportOfAnUnsyncedWriteOfAFencedClientIsAllowed`, `HistoryCheckerTest.OnlyTheNextSyncMayReportALossThatFollowsATimeout`, `HistoryCheckerTest.ACloseNeitherReportsNorHidesALossThatFollowsATimeout`.

@@ -295,6 +295,30 @@ TEST_F(HistoryCheckerTest, ACloseNeitherReportsNorHidesALossThatFollowsATimeout)
   expect_violation("an operation failed");
 }
 
+TEST_F(HistoryCheckerTest, OnlyTheFirstReportOfAnUnsyncedWriteOfAFencedClientIsAllowed) {
+  history.outages.push_back({.client = 1,
+                             .start_time = TimePoint(1s),
+                             .end_time = TimePoint(9s),
+                             .may_fail_operations = true,
+                             .is_client_alive = true});
+  const auto count_violations = [&] { return check_availability(history, {}).size(); };
+  add(1, 0, 1, {.type = kWrite, .write_id = 1, .length = kBlockSize});
+  add(1, 20'000, 20'001, {.type = kSync, .error = EIO}).handle = 2;
+  EXPECT_EQ(count_violations(), 1) << "no other client has needed the file";
+  add(2, 2000, 4000, {.type = kGetSize});
+  EXPECT_EQ(count_violations(), 0);
+  for (const uint64_t handle : {2, 3}) {
+    add(1, 21'000, 21'001, {.type = kSync, .error = EIO}).handle = handle;
+    EXPECT_EQ(count_violations(), 1) << "a second report, through handle " << handle;
+    history.operations.pop_back();
+  }
+  for (const OperationType type : {kSync, kTruncate}) {
+    add(1, 2, 3, {.type = type});
+    EXPECT_EQ(count_violations(), 1) << "the write was synced or removed";
+    history.operations.pop_back();
+  }
+}
+
 TEST_F(HistoryCheckerTest, AFullClusterMayRefuseAWriteButNotASync) {
   history.outages.push_back({.end_time = TimePoint(1s), .may_refuse_writes = true});
   add(1, 0, 1, {.type = kWrite, .error = ENOSPC, .write_id = 1, .length = kBlockSize});

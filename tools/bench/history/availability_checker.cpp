@@ -69,6 +69,35 @@ bool may_report_earlier_loss(const History& history, const Operation& operation)
          previous->end_time - previous->start_time >= kMinTimeout;
 }
 
+// Whether `operation` is the first fsync of a handle that was opened at `open_time`, after its client may have been
+// fenced with an unsynced write of that file, and before any fsync or close has reported that.
+bool may_report_unsynced_write(const History& history, const Operation& operation, TimePoint open_time) {
+  if (operation.type != OperationType::kSync || operation.is_implicit_sync || operation.error != EIO) return false;
+  std::vector<const Operation*> earlier;
+  for (const Operation& other : history.operations) {
+    if (other.client == operation.client && other.inode == operation.inode && other.end_time < operation.end_time)
+      earlier.push_back(&other);
+  }
+  const FileDemand demand(history, operation.inode);
+  return std::ranges::any_of(earlier, [&](const Operation* write) {
+    if (write->write_id == 0 || !write->has_succeeded()) return false;
+    const auto prevents_report = [&](const Operation* other) {
+      if (other->start_time < write->end_time) return false;
+      if (other->type == OperationType::kTruncate) return other->has_succeeded() && other->size == 0;
+      if (other->type != OperationType::kSync) return false;
+      if (other->handle == operation.handle) return !other->is_implicit_sync;
+      return other->end_time < open_time && (!other->is_implicit_sync || other->handle == write->handle);
+    };
+    const auto may_lose_write = [&](const Outage& outage) {
+      return outage.client == operation.client && outage.may_fail_operations && outage.start_time <= open_time &&
+             write->end_time <= std::min(outage.end_time, open_time) &&
+             demand.is_needed_by_others(operation.client, std::max(outage.start_time, write->end_time),
+                                        std::min(outage.end_time, open_time));
+    };
+    return std::ranges::any_of(history.outages, may_lose_write) && std::ranges::none_of(earlier, prevents_report);
+  });
+}
+
 // Returns how long `operation` may wait for the leases of other clients that fail one after the other: one session term
 // for each, but only while the leases of one of them can still be in force.
 Duration get_max_lease_wait(const History& history, const Operation& operation) {
@@ -133,7 +162,10 @@ std::vector<Violation> check_availability(const History& history, const LatencyL
         return demand.is_needed_by_others(operation.client, outage.start_time,
                                           std::min(outage.end_time, operation.end_time) + kRecoveryTime);
       });
-      if (is_failure_allowed || may_report_earlier_loss(history, operation)) continue;
+      if (is_failure_allowed || may_report_earlier_loss(history, operation) ||
+          may_report_unsynced_write(history, operation, start_time)) {
+        continue;
+      }
       const char* summary = operation.has_returned() ? "an operation failed" : "an operation never returned";
       violations.push_back(make_violation("P3", summary, {&operation}));
     } else if (operation.end_time - operation.start_time > limits.read) {
