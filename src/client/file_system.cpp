@@ -397,18 +397,6 @@ Task<Status> FileSystem::write_back(FileHandle handle, uint64_t offset, Buffer d
   co_return status;
 }
 
-void FileSystem::discard_stores(InodeId inode, uint64_t offset, uint64_t length, const Status& cause) {
-  if (const auto file = components_->files.find_file(inode))
-    client::discard_stores(*file, {offset, offset + length}, cause);
-}
-
-void FileSystem::report_lost_stores(InodeId inode, const Status& cause) {
-  const auto file = components_->files.find_file(inode);
-  if (!file) return;
-  file->record_unseen_loss(cause);
-  file->handles.set_earlier_losses(cause);
-}
-
 Task<> FileSystem::invalidate_pages(InodeId inode, uint64_t offset, uint64_t length) {
   const Range range = Range{offset, offset + length}.expand_to_blocks();
   client::CachedPages& pages = components_->files.get_pages();

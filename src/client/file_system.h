@@ -163,10 +163,6 @@ class FileSystem {
   // Buffers dirty pages, up to the end of the file, under the write lease that they were read under. If that lease was
   // lost, so are the stores, and the file's writable handles fail.
   Task<Status> write_back(FileHandle handle, uint64_t offset, Buffer data);
-  // Instead of write_back(). Records the loss of those stores.
-  void discard_stores(InodeId inode, uint64_t offset, uint64_t length, const Status& cause);
-  // For stores that the kernel has dropped. The next sync() of each handle fails, and the handles stay usable.
-  void report_lost_stores(InodeId inode, const Status& cause);
   // Drops the kernel's pages of a range, after their write-backs.
   Task<> invalidate_pages(InodeId inode, uint64_t offset, uint64_t length);
   // Calls invalidate_pages() for all pages of `inode` that may be dirty.

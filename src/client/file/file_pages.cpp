@@ -137,17 +137,14 @@ Task<Status> write_back_pages(OpenFile& file, uint64_t offset, Buffer data) {
                              data.size(), offset, to_inode_number(file.inode));
   }
   if (!reservation.is_ok()) {
-    discard_stores(file, {offset, offset + data.size()}, reservation.get_status());
+    file.record_loss(reservation.get_status());
+    // The kernel marks the pages clean, and would go on showing the lost stores.
+    file.pages.start_invalidation(file.inode, Range{offset, offset + data.size()}.expand_to_blocks(),
+                                  LeaseKind::kWrite);
     co_return reservation.get_status();
   }
   file.pipeline.insert(offset, data, *std::move(reservation));
   co_return Status();
-}
-
-void discard_stores(OpenFile& file, Range range, const Status& cause) {
-  file.record_loss(cause);
-  // The kernel marks the pages clean, and would go on showing the lost stores.
-  file.pages.start_invalidation(file.inode, range.expand_to_blocks(), LeaseKind::kWrite);
 }
 
 }  // namespace dcfs::client

@@ -15,7 +15,5 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
                                             MutationGuard guard, PageFilter* filter, LoadPredicate is_load);
 // FileSystem::write_back().
 Task<Status> write_back_pages(OpenFile& file, uint64_t offset, Buffer data);
-// FileSystem::discard_stores().
-void discard_stores(OpenFile& file, Range range, const Status& cause);
 
 }  // namespace dcfs::client

@@ -30,8 +30,8 @@ void HandleList::fail_reads_and_writes(const Status& cause) {
   }
 }
 
-void HandleList::set_earlier_losses(const Status& cause) {
-  for (HandleState* handle : handles_) handle->earlier_loss = cause;
+void HandleList::clear_earlier_losses() {
+  for (HandleState* handle : handles_) handle->earlier_loss = {};
 }
 
 }  // namespace dcfs::client

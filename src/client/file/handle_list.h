@@ -13,7 +13,7 @@ struct HandleState {
   OpenFlags flags;
   Status write_error;  // Fails write and sync for good.
   Status read_error;
-  Status earlier_loss;  // It fails one sync. Usually it is from before the handle was opened.
+  Status earlier_loss;  // From before the handle was opened. It fails one sync.
   bool is_closed = false;
 };
 
@@ -30,8 +30,7 @@ class HandleList {
   // Returns the highest id of a handle that has failed, or 0. All handles with a lower id have failed too.
   FileHandle get_last_failed_id() const;
   void fail_reads_and_writes(const Status& cause);
-  void set_earlier_losses(const Status& cause);
-  void clear_earlier_losses() { set_earlier_losses({}); }
+  void clear_earlier_losses();
 
  private:
   std::list<HandleState*> handles_;

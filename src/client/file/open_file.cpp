@@ -70,12 +70,8 @@ Task<Status> OpenFile::sync() {
 }
 
 void OpenFile::record_loss(const Status& cause) {
-  record_unseen_loss(cause);
-  fail_handles(cause);
-}
-
-void OpenFile::record_unseen_loss(const Status& cause) {
   context.sessions.get_restart_log().put({RestartRecord::kUnseenLoss, {inode}}, cause);
+  fail_handles(cause);
   unseen_losses[inode] = {cause};
 }
 

@@ -43,7 +43,6 @@ struct OpenFile {
   Task<Status> sync();
   // Fails the handles, because acknowledged changes are lost.
   void record_loss(const Status& cause);
-  void record_unseen_loss(const Status& cause);
   void forget_unseen_loss();
   // Makes all I/O through the present handles fail.
   void fail_handles(const Status& cause);

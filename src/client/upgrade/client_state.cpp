@@ -75,8 +75,6 @@ class StateSerializer : public StateArchive<StateSerializer> {
       pages.record_lock(inode, std::bind_front(&LockTable::has_owners, &tables_.locks, get_owner_shard(inode)));
     }
     for (const auto& [inode, file] : files.files_) files.size_tasks_.spawn(files.refresh_size(inode));
-    // Before release 0.5.2, the holder of a lost lock could map the pages that others had loaded.
-    if (!tables_.locks.lost_locks_.empty()) pages.start_invalidation_of_writable_pages();
   }
 
   void record_sessions() const {

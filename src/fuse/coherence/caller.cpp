@@ -43,10 +43,10 @@ std::optional<bool> LockAttribution::is_holder(const std::shared_ptr<CallerDescr
                                                const LockHolder& lock) {
   if (!caller->process_id) caller->process_id = get_process_id(caller->thread_id);
   // The kernel's own requests have no thread.
-  if (caller->process_id == lock.process_id || (caller->thread_id == 0 && !caller->is_running)) return true;
+  if (caller->process_id == lock.process_id || caller->thread_id == 0) return true;
   if (!std::exchange(caller->is_requested, true)) listings_.spawn(list_caller_descriptors(caller));
   if (!caller->is_listed) return std::nullopt;
-  if (!caller->counts) return !caller->is_running;
+  if (!caller->counts) return true;
   const auto count = caller->counts->find(lock.inode);
   if (count == caller->counts->end()) return false;
   const auto later_open_count = std::count_if(caller->later_opens.lower_bound({lock.inode, 0}),
@@ -66,12 +66,7 @@ std::optional<bool> LockAttribution::has_handle_of_lock(CallerDescriptors& calle
     listings_.spawn(run_probe(probe, caller.thread_id, caller.process_id.value_or(0)));
   }
   if (!probe->is_complete.has_value()) return get_time() < probe->deadline ? std::nullopt : std::optional(true);
-  constexpr int kMaxRepeatedProbeCount = 32;
-  if (caller.is_running && probe->is_complete == false && ++caller.repeated_probe_count <= kMaxRepeatedProbeCount) {
-    probe = nullptr;
-    return std::nullopt;
-  }
-  if (probe->is_complete == false || (!caller.is_running && probe->handles.size() < descriptor_count)) return true;
+  if (probe->is_complete == false || probe->handles.size() < descriptor_count) return true;
   return std::ranges::any_of(probe->handles, [&](FileHandle handle) {
     if (lock.is_flock) return handle == lock.owner;
     const auto owners = record_lock_owners_->find({lock.inode, handle});

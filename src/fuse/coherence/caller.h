@@ -37,8 +37,6 @@ struct HandleProbe {
 // What LockAttribution has found out about the thread of one request.
 struct CallerDescriptors {
   uint64_t thread_id = 0;
-  bool is_running = false;  // It has sent no request, so it can close descriptors during a probe.
-  int repeated_probe_count = 0;
   std::optional<uint32_t> process_id;
   bool is_requested = false;
   bool is_listed = false;
@@ -71,9 +69,8 @@ class LockAttribution {
   // For each close by a thread of the mount.
   void record_own_close(InodeId inode, FileHandle handle, uint64_t thread_id);
 
-  // Also true if the mount cannot read the descriptor table of a thread that has sent a request. The first call that
-  // needs that table has a worker thread list it, and calls return nothing until then. So no renewal waits for a large
-  // table.
+  // Also true if the mount cannot read the descriptor table of the thread. The first call that needs that table has a
+  // worker thread list it, and calls return nothing until then. So no renewal waits for a large table.
   std::optional<bool> is_holder(const std::shared_ptr<CallerDescriptors>& caller, const LockHolder& lock);
 
  private:

@@ -28,13 +28,11 @@ struct MountState {
         file_locations(file_system.get_restart_log()),
         renames(file_system.get_restart_log()),
         notifier(std::move(threads), channel.get_mount_point(), openers),
-        lost_lock_stores(file_system, notifier, lock_attribution, openers, device),
-        punched_stores(file_system, notifier),
         sizes(file_system, channel, notifier),
         ownerships(notifier, file_system.get_restart_log()),
         nested_mounts(file_system, nodes, file_locations, notifier, channel.get_mount_point()),
         truncations(file_system, channel, sizes),
-        pages(file_system, channel, notifier, sizes, truncations, lost_lock_stores, punched_stores, std::move(memory)),
+        pages(file_system, channel, notifier, sizes, truncations, std::move(memory)),
         raised_sizes(file_system, channel.get_restart_memory(), pages, sizes),
         directory_timeouts(file_system, channel.get_descriptor(), nodes, ownerships, pages),
         split_io_tracker(
@@ -69,8 +67,6 @@ struct MountState {
   RenameDetector renames;
   AnonymousLookups anonymous_lookups;
   KernelNotifier notifier;
-  LostLockStores lost_lock_stores;
-  PunchedStores punched_stores;
   CachedSizes sizes;
   KernelOwnerships ownerships;
   NodePruner pruner{notifier, ownerships};

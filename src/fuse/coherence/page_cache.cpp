@@ -15,15 +15,12 @@ constexpr Duration kProbeInterval = 250ms;
 }  // namespace
 
 PageCache::PageCache(FileSystem& file_system, Channel& channel, KernelNotifier& notifier, CachedSizes& sizes,
-                     Truncations& truncations, LostLockStores& lost_lock_stores, PunchedStores& punched_stores,
-                     std::unique_ptr<SupervisorMemory> memory)
+                     Truncations& truncations, std::unique_ptr<SupervisorMemory> memory)
     : file_system_(file_system),
       channel_(channel),
       notifier_(notifier),
       sizes_(sizes),
       truncations_(truncations),
-      lost_lock_stores_(lost_lock_stores),
-      punched_stores_(punched_stores),
       cached_reads_(file_system, sizes),
       records_(std::move(memory)) {
   file_system.set_kernel_cache(this);
@@ -58,8 +55,6 @@ Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint
   PageDiscards& discards = sizes_.get_page_discards();
   const std::unique_ptr<PageFilter> filter =
       can_dirty_pages() ? nullptr : cached_reads_.create_filter(inode, handle, thread, {offset, offset + length});
-  LostLockStores::Read lock_check{.inode = inode};
-  caller = lost_lock_stores_.extend_caller(std::move(caller), lock_check);
   // A later mmap(2) drops the pages.
   const auto is_load = [=, this]() -> Task<bool> {
     if (file_system_.may_dirty_pages(handle)) {
@@ -74,9 +69,6 @@ Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint
     if (is_shut_down_) co_return Status(ErrorCode::kShutDown, "the mount is stopping");
     if (!discards.may_erase_later_write(inode, offset, data, file_system_.may_get_stores(inode))) {
       sizes_.record_page_reply(inode, thread, {offset, offset + length}, offset + get_total_size(data));
-      lost_lock_stores_.record_page_reply(lock_check, {offset, offset + length});
-      if (file_system_.may_get_stores(inode))
-        punched_stores_.record_page_reply(inode, handle, {offset, offset + length});
       co_return data;
     }
     DCFS_CO_RETURN_IF_ERROR(co_await discards.check_page_read(inode, {offset, offset + length}));
@@ -93,10 +85,6 @@ Task<Status> PageCache::write_back(InodeId inode, FileHandle handle, uint64_t of
   const uint64_t length =
       Range{offset, std::min(offset + data.size(), sizes_.get_size(inode).value_or(0))}.get_length();
   client::RangeSet ranges = sizes_.get_page_truncations().exclude_zeroed_ranges(inode, offset, data.slice(0, length));
-  if (Status status = co_await lost_lock_stores_.check_write_back(inode, {offset, offset + length}); !status.is_ok()) {
-    file_system_.discard_stores(inode, offset, length, status);
-    co_return status;
-  }
   while (!ranges.is_empty()) {
     const Range range = ranges.find_run(ranges.find_next_begin(0));
     ranges.remove(range);
@@ -107,7 +95,6 @@ Task<Status> PageCache::write_back(InodeId inode, FileHandle handle, uint64_t of
 }
 
 Task<> PageCache::write_back_stores(InodeId inode, DescriptorIndex::Clock::time_point start_time) {
-  co_await punched_stores_.wait_for_checks(inode);
   if (!file_system_.has_writable_pages(inode)) co_return;
   if (!co_await notifier_.try_write_back_pages(inode, start_time))
     co_return co_await file_system_.write_back_pages(inode);

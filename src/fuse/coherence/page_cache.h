@@ -2,9 +2,7 @@
 
 #include "client/types/kernel_cache.h"
 #include "fuse/coherence/cached_reads.h"
-#include "fuse/coherence/lost_lock_stores.h"
 #include "fuse/coherence/page_records.h"
-#include "fuse/coherence/punched_stores.h"
 #include "fuse/coherence/truncations.h"
 #include "fuse/transport/channel.h"
 
@@ -14,8 +12,7 @@ namespace dcfs::fuse {
 class PageCache : public KernelCache {
  public:
   PageCache(FileSystem& file_system, Channel& channel, KernelNotifier& notifier, CachedSizes& sizes,
-            Truncations& truncations, LostLockStores& lost_lock_stores, PunchedStores& punched_stores,
-            std::unique_ptr<SupervisorMemory> memory);
+            Truncations& truncations, std::unique_ptr<SupervisorMemory> memory);
   PageCache(const PageCache&) = delete;
   PageCache& operator=(const PageCache&) = delete;
   ~PageCache() override {
@@ -102,8 +99,6 @@ class PageCache : public KernelCache {
   KernelNotifier& notifier_;
   CachedSizes& sizes_;
   Truncations& truncations_;
-  LostLockStores& lost_lock_stores_;
-  PunchedStores& punched_stores_;
   CachedReads cached_reads_;
   std::multimap<FileHandle, Range> reads_;       // In progress.
   std::multimap<InodeId, Range> invalidations_;  // Whose notification is in progress.

@@ -34,10 +34,8 @@ std::shared_ptr<void> PageDiscards::begin_copy(InodeId inode, pid_t thread) {
           }};
 }
 
-void PageDiscards::record_punch_reply(InodeId inode, pid_t thread, Range hole, std::shared_ptr<client::LeasePin> pin,
-                                      std::shared_ptr<void> watch) {
-  calls_[inode] = {
-      .thread = thread, .hole = hole, .pin = std::move(pin), .watch = std::move(watch), .id = ++last_call_id_};
+void PageDiscards::record_punch_reply(InodeId inode, pid_t thread, Range hole, std::shared_ptr<client::LeasePin> pin) {
+  calls_[inode] = {.thread = thread, .hole = hole, .pin = std::move(pin), .id = ++last_call_id_};
   record_reply(inode);
 }
 

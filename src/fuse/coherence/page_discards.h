@@ -21,11 +21,9 @@ class PageDiscards {
   void recover_calls();
   // Keep the result during a copy to `inode`.
   std::shared_ptr<void> begin_copy(InodeId inode, pid_t thread);
-  // Call one of these just before a reply that reports success. The first is for a copy. The second keeps `pin` and
-  // `watch` until the call has ended.
+  // Call one of these just before a reply that reports success. The first is for a copy.
   void record_reply(InodeId inode);
-  void record_punch_reply(InodeId inode, pid_t thread, Range hole, std::shared_ptr<client::LeasePin> pin,
-                          std::shared_ptr<void> watch);
+  void record_punch_reply(InodeId inode, pid_t thread, Range hole, std::shared_ptr<client::LeasePin> pin);
   // A request of its thread, or one for which the kernel has locked the inode, shows that a call has ended.
   void record_request(pid_t thread);
   void record_locking_request(InodeId inode);
@@ -46,7 +44,6 @@ class PageDiscards {
     pid_t thread = 0;
     Range hole;
     std::shared_ptr<client::LeasePin> pin;  // Null for a copy, and for a recovered punch.
-    std::shared_ptr<void> watch;
     bool has_reply = false;
     uint64_t id = 0;
   };

@@ -143,7 +143,6 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
     open_files_[handle].flags = flags;
     open_files_[handle].handle_registration = std::move(handle_registration);
     locks_.record_open(inode, handle, process_id);
-    if (flags.may_dirty_pages) state_.lost_lock_stores.record_open(inode);
     state_.notifier.set_mappings_traceable(handle, true);
     if (file_system_.has_lost_lock(inode)) state_.lock_attribution->record_open_after_loss(inode, handle, process_id);
     if (flags.is_writable) {
@@ -442,10 +441,7 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
   if (!(mode & FALLOC_FL_KEEP_SIZE)) changes.set_minimum_size(offset + length);
   const Range hole{static_cast<uint64_t>(offset), static_cast<uint64_t>(offset + length)};
   std::shared_ptr<client::LeasePin> pin;
-  std::shared_ptr<void> watch;
   if (mode & kZeroingModes) {
-    if (state_.pages.can_dirty_pages())
-      watch = co_await state_.punched_stores.watch_punch(inode, request.get_caller().pid, hole);
     *changes.mutable_punch_hole() = hole.to_proto();
     DCFS_CO_ASSIGN_OR_RETURN(pin, co_await file_system_.punch_hole(changes, make_caller(request, state_, file.fh)));
   } else {
@@ -459,8 +455,7 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
   if (!pin) co_return {};
   // Without the pin, the kernel can have loaded pages with later bytes.
   if (!pin->is_valid()) co_await file_system_.invalidate_pages(inode, hole.begin, hole.get_length());
-  state_.sizes.get_page_discards().record_punch_reply(inode, request.get_caller().pid, hole, std::move(pin),
-                                                      std::move(watch));
+  state_.sizes.get_page_discards().record_punch_reply(inode, request.get_caller().pid, hole, std::move(pin));
   co_return {};
 }
 
@@ -480,7 +475,6 @@ Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_fil
   state_.split_io_tracker.end_aborted_writes(inode);
   const auto inode_lock = state_.pages.record_locking_request(inode);
   const auto exclusive_request = state_.split_io_tracker.record_exclusive_request(inode, request.get_caller().pid);
-  co_await state_.punched_stores.wait_for_checks(inode);
   co_return co_await file_system_.sync(file.fh);
 }
 
@@ -536,8 +530,6 @@ Task<Status> FileOperations::sync_and_unlock(InodeId inode, fuse_file_info file)
     sync_status = co_await file_system_.flush(file.fh);
   }
   const Status unlock_status = co_await locks_.release_process_locks(inode, file);
-  co_await state_.lost_lock_stores.record_close(inode);
-  co_await state_.punched_stores.wait_for_checks(inode);  // It needs the thread of the punch, which may be exiting.
   co_return sync_status.is_ok() ? unlock_status : sync_status;
 }
 
@@ -553,7 +545,6 @@ Task<Status> FileOperations::release(Request& request, InodeId inode, fuse_file_
   const std::optional<FileHandle> second_handle = open_files_.extract(file.fh).mapped().second_handle;
   Status status = co_await locks_.release_open_file_locks(inode, file);
   state_.notifier.set_mappings_traceable(file.fh, false);
-  co_await state_.lost_lock_stores.record_close(inode);
   file_system_.get_restart_log().erase({client::RestartRecord::kFileHandle, {file.fh}});
   for (const std::optional<FileHandle> handle : {second_handle, std::optional(file.fh)}) {
     const Status close_status = handle ? co_await state_.split_io_tracker.close(*handle) : Status();

@@ -3,9 +3,7 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
-#include <array>
 #include <set>
-#include <sstream>
 
 #include "common/inode_number.h"
 #include "fuse/procfs/caller_inspector.h"
@@ -57,23 +55,6 @@ std::optional<bool> has_writable_mapping(uint32_t process_id, dev_t device, Inod
       return true;
   }
   return false;
-}
-
-std::optional<uint64_t> get_page_fault_count(uint32_t process_id) {
-  const std::string text = CallerInspector::get_current().read_file(process_id, "stat");
-  std::istringstream stream(text.substr(text.rfind(')') + 1));
-  std::array<std::string, 13> fields;  // By their numbers in proc_pid_stat(5).
-  for (size_t number = 3; number < fields.size(); ++number) stream >> fields.at(number);
-  if (!stream) return std::nullopt;
-  return std::strtoull(fields[10].c_str(), nullptr, 10) + std::strtoull(fields[12].c_str(), nullptr, 10);
-}
-
-std::optional<uint64_t> get_cancelled_write_bytes(uint64_t thread_id) {
-  constexpr std::string_view kLabel = "\ncancelled_write_bytes:";
-  const std::string text = CallerInspector::get_current().read_file(thread_id, fmt::format("task/{}/io", thread_id));
-  const size_t position = text.find(kLabel);
-  if (position == std::string::npos) return std::nullopt;
-  return std::strtoull(text.c_str() + position + kLabel.size(), nullptr, 10);
 }
 
 }  // namespace dcfs::fuse

@@ -21,7 +21,6 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     size_t call_count = state.split_io_tracker.splits_.size() + state.truncations.preparations_.size();
     for (const auto& [handle, file] : server.files_.value().open_files_) call_count += file.flushes.get_task_count();
     call_count += state.sizes.page_discards_.get_call_count() + state.sizes.check_recent_read_calls();
-    call_count += state.lost_lock_stores.get_shared_range_count();
     // A timer ends those that no handle owns.
     for (const auto& [caller, part] : state.split_io_tracker.failed_parts_) call_count += part.handle == 0 ? 1 : 0;
     if (request_count + notification_count + call_count == 0) return {};

@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
 import sys
@@ -19,12 +20,11 @@ from test_cached_reads import (
     check_stalled_read,
 )
 from test_cached_sizes import get_cached_size, read_with_sendfile
-from test_late_replies import PUNCH_MODE, create_late_executor, punch_and_drop_other_pages
-from test_lock_loss import LOADER_SCRIPT, get_errno, lose_lock_with_mapping
+from test_late_replies import PUNCH_MODE, create_late_executor
+from test_lock_loss import take_lock_during_pause
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import is_loadable, map_file, repeat_for
 from test_mount_restart import crash_and_restart, list_process_ids
-from test_no_loop_device import mount_without_loop_device
 
 pytestmark = requires_root
 with_cached_reads = pytest.mark.parametrize(
@@ -78,36 +78,6 @@ def test_a_punch_discards_no_store_that_follows_a_load_of_its_hole(cluster, leng
             punch.result()
             with expect_known_failure():
                 assert mapping[0] == 1
-
-
-@mark_known_issue("the count of a thread's dropped pages includes those of other file systems", is_race=True)
-def test_a_punch_beside_loads_from_a_writable_mapping_reports_no_loss(cluster):
-    path = cluster.mount() / "file"
-    path.write_bytes(bytes(BLOCK_SIZE))
-    with map_file(path) as (descriptor, mapping), repeat_in_child(lambda: mapping[0]), expect_known_failure(errno.EIO):
-        punch_and_drop_other_pages(descriptor)
-
-
-@mark_known_issue("the mount cannot find an untraced process that has inherited a lock and a mapping", is_race=True)
-def test_an_untraced_child_with_a_lost_lock_changes_no_loaded_page(cluster):
-    cluster.drop_mount_capabilities("sys_ptrace")
-    mounts = cluster.mount(), cluster.mount()
-    launcher = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
-    with lose_lock_with_mapping(cluster, mounts) as evaluate:
-        run_command(*launcher, sys.executable, "-c", LOADER_SCRIPT, mounts[0] / "mapped")
-        with expect_known_failure():
-            assert evaluate("store()") == "False"
-
-
-@mark_known_issue("no write-back tells the stores of a lost lock's holder from those of another process")
-def test_stores_survive_beside_a_running_holder_of_a_lost_lock(cluster, mounts):
-    with lose_lock_with_mapping(cluster, mounts) as evaluate, contextlib.ExitStack() as stack:
-        stack.enter_context(expect_known_failure(errno.EIO))
-        _, mapping = stack.enter_context(map_file(mounts[0] / "mapped"))
-        for _ in repeat_for(10):
-            mapping[:] = b"new"
-            assert evaluate("mmap.mmap(-1, 1)[0]") == "0"
-            mapping.flush()
 
 
 @with_cached_reads
@@ -187,18 +157,22 @@ def test_a_truncation_beside_the_recall_of_a_mapping_is_not_interrupted(mounts):
                     raise OSError(ctypes.get_errno(), "ftruncate")
 
 
-@pytest.mark.usefixtures("private_mount_namespace")
-@mark_known_issue("without a loop device, the kernel and the mount each report a failed write-back", is_race=True)
-def test_only_the_first_fsync_reports_lost_stores_without_a_loop_device(cluster, monkeypatch):
-    other_mount = cluster.mount()
-    with mount_without_loop_device(cluster, ["norestart", "sync"]) as (mount, process), monkeypatch.context() as patch:
-        patch.setitem(cluster.mount_processes, mount, process)
-        with lose_lock_with_mapping(cluster, (mount, other_mount)) as evaluate:
-            with open(mount / "mapped", "rb") as file:
-                read_with_sendfile(file.fileno())
-            evaluate("libc.read(zeros, address, 1)")
-            evaluate("libc.munmap(address, 3)")
-        with open(mount / "mapped", "rb") as file:
-            errors = [get_errno(os.fsync, file) for _ in range(2)]
+@mark_known_issue("a process that has lost a lock can store to a page that another has loaded", is_race=True)
+def test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has_loaded(cluster, mounts):
+    paused_mount, mount = mounts
+    for name in ("lock", "mapped"):
+        (mount / name).write_bytes(b"old")
+    script = "import mmap, sys; file = open(sys.argv[1], 'r+b'); mmap.mmap(file.fileno(), 0)[0]"
+    with (
+        open(paused_mount / "lock", "rb") as lock_file,
+        open(paused_mount / "mapped", "r+b") as file,
+        mmap.mmap(file.fileno(), 0) as mapping,
+        open("/dev/zero", "rb", buffering=0) as zeros,
+    ):
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"), contextlib.suppress(OSError):
+            run_command(sys.executable, "-c", script, paused_mount / "mapped")
+            zeros.readinto(mapping)  # A page fault that fails gives EFAULT here, not SIGBUS.
+            mapping.flush()
     with expect_known_failure():
-        assert errors[1] == 0
+        assert (mount / "mapped").read_bytes() == b"old"

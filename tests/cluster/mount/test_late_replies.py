@@ -7,7 +7,6 @@ import multiprocessing
 import os
 import random
 import signal
-import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 
@@ -25,7 +24,6 @@ from system_calls import (
     run_in_children,
 )
 from test_cached_sizes import get_cached_size, read_with_sendfile
-from test_lock_loss import get_errno
 from test_mapping_races import repeat_in_child
 from test_mappings import map_file, repeat_for
 from test_mount_restart import crash_and_restart, list_process_ids
@@ -127,43 +125,6 @@ def test_a_punch_that_returns_late_erases_no_later_write_or_store(mounts, mode, 
             punch.result()
             mapping.flush()
             assert os.pread(other, STORE_OFFSET + 1, 0) == b"n" * STORE_OFFSET + b"s"
-
-
-def test_msync_reports_a_store_that_a_punch_discards_after_a_load_of_its_hole(cluster):
-    path = cluster.mount() / "file"
-    path.write_bytes(bytes(BLOCK_SIZE))
-    with map_file(path) as (descriptor, mapping), create_late_executor() as executor:
-        for index, _ in enumerate(repeat_for(5)):
-            value = index % 2  # Without a store, nothing is lost.
-            os.pwrite(descriptor, b"o", 0)
-            punch = executor.submit(allocate_range, descriptor, PUNCH_MODE, 0, BLOCK_SIZE)
-            while mapping[0] != 0 and not punch.done():
-                time.sleep(0.001)
-            if value:
-                mapping[0] = value
-            punch.result()
-            assert get_errno(mapping.flush) == (0 if mapping[0] == value else errno.EIO)
-
-
-def punch_and_drop_other_pages(descriptor):
-    for _ in range(50):
-        os.pwrite(descriptor, b"o", 0)
-        with tempfile.TemporaryFile(buffering=0, dir="/var/tmp") as scratch_file:
-            scratch_file.write(b"s")
-            allocate_range(descriptor, PUNCH_MODE, 0, BLOCK_SIZE)
-        os.fsync(descriptor)
-
-
-def test_a_punch_beside_loads_reports_no_loss_although_its_thread_drops_other_dirty_pages(cluster):
-    path = cluster.mount() / "file"
-    path.write_bytes(bytes(BLOCK_SIZE))
-    with (
-        open_descriptor(path, os.O_RDWR) as descriptor,
-        open_descriptor(path, os.O_RDONLY) as reader,
-        mmap.mmap(reader, 0, prot=mmap.PROT_READ) as mapping,
-        repeat_in_child(lambda: mapping[0]),
-    ):
-        punch_and_drop_other_pages(descriptor)
 
 
 @in_each_kernel_mode

@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import signal
+import sqlite3
 import struct
 import subprocess
 import sys
@@ -14,7 +15,6 @@ import time
 import pytest
 from harness import run_command, wait_until
 from system_calls import requires_root
-from test_mappings import map_file, repeat_for
 
 
 def get_errno(function, *arguments):
@@ -314,192 +314,49 @@ def test_a_process_that_has_lost_a_lock_changes_no_page_that_it_loads_through_a_
     assert (mount / "mapped").read_bytes() == b"old"
 
 
-LOADER_SCRIPT = "import mmap, sys; file = open(sys.argv[1], 'r+b'); mmap.mmap(file.fileno(), 0)[0]"
+JOB_SCRIPT = """
+import mmap, sqlite3, sys
+
+connection = sqlite3.connect("database", isolation_level=None)
+connection.executescript("PRAGMA journal_mode=WAL; CREATE TABLE entries (id)")
+print(flush=True)
+for _ in sys.stdin:
+    mmap.mmap(-1, 1)[0] = 1  # A page fault.
+    print(flush=True)
+"""
+WRITER_SCRIPT = """
+import sqlite3, sys
+
+connection = sqlite3.connect("database", isolation_level=None, timeout=60)
+connection.executescript(f"PRAGMA synchronous=FULL; INSERT INTO entries VALUES ({sys.argv[1]})")
+print("committed", flush=True)
+sys.stdin.read()
+"""
 
 
-@pytest.mark.parametrize("is_mapped_first", [True, False])
-def test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has_loaded(
-    cluster, mounts, is_mapped_first
-):
+def test_sqlite_keeps_its_commits_beside_the_idle_holder_of_a_lost_lock(cluster, mounts):
+    """The holder has the WAL index mapped. If the stores of the writers were discarded, they would overwrite frames."""
     paused_mount, mount = mounts
-    for name in ("lock", "mapped"):
-        (mount / name).write_bytes(b"old")
     with contextlib.ExitStack() as stack:
 
-        def create_mapping():
-            return stack.enter_context(mmap.mmap(stack.enter_context(open(path, "r+b")).fileno(), 0))
+        def start_script(*arguments):
+            command = [sys.executable, "-c", *arguments]
+            options = {"bufsize": 0, "cwd": paused_mount, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+            return stack.enter_context(subprocess.Popen(command, **options))
 
-        stack.enter_context(contextlib.suppress(OSError))
-        path, zeros = paused_mount / "mapped", stack.enter_context(open("/dev/zero", "rb", buffering=0))
-        fcntl.flock(stack.enter_context(open(paused_mount / "lock", "rb")), fcntl.LOCK_EX)
-        mapping = create_mapping() if is_mapped_first else None
-        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
-            run_command(sys.executable, "-c", LOADER_SCRIPT, path)
-            if not is_mapped_first:
-                mapping = create_mapping()
-                run_command(sys.executable, "-c", LOADER_SCRIPT, path)
-            # A page fault that fails gives EFAULT here, not SIGBUS.
-            error = get_errno(zeros.readinto, mapping) or get_errno(mapping.flush)
-    assert error in (errno.EFAULT, errno.EIO)
-    assert (mount / "mapped").read_bytes() == b"old"
-
-
-# Its child inherits the lock and the mapping, but no descriptor of the mapped file. It runs a statement for each line.
-MAPPING_HOLDER_SCRIPT = """
-import ctypes, fcntl, mmap, os, sys
-
-libc = ctypes.CDLL(None)
-libc.mmap.restype = ctypes.c_void_p
-lock, descriptor, zeros = os.open("lock", os.O_RDONLY), os.open("mapped", os.O_RDWR), os.open("/dev/zero", os.O_RDONLY)
-fcntl.flock(lock, fcntl.LOCK_EX)
-address = ctypes.c_void_p(libc.mmap(None, 3, mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0)))
-os.close(descriptor)
-
-def store():
-    return libc.read(zeros, address, 1) == 1 and libc.msync(address, 3, 4) == 0
-
-if os.fork() == 0:
-    for line in sys.stdin:
-        print(eval(line), flush=True)
-"""
-
-
-@contextlib.contextmanager
-def lose_lock_with_mapping(cluster, mounts):
-    """Returns a function that evaluates an expression in the holder."""
-    paused_mount, mount = mounts
-    for name in ("lock", "mapped"):
-        (mount / name).write_bytes(b"old")
-    command = [sys.executable, "-c", MAPPING_HOLDER_SCRIPT]
-    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
-
-        def evaluate(expression):
-            print(expression, file=job.stdin, flush=True)
-            return job.stdout.readline().strip()
-
-        assert job.wait() == 0
-        assert evaluate("1") == "1"
-        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
-            pass
-        yield evaluate
-
-
-def test_a_child_that_has_inherited_a_lost_lock_and_a_mapping_changes_no_loaded_page(cluster, mounts):
-    with lose_lock_with_mapping(cluster, mounts) as evaluate:
-        run_command(sys.executable, "-c", LOADER_SCRIPT, mounts[0] / "mapped")
-        assert evaluate("store()") == "False"
-    assert (mounts[1] / "mapped").read_bytes() == b"old"
-
-
-def test_stores_survive_beside_an_idle_holder_of_a_lost_lock_and_after_its_close(cluster, mounts):
-    with (
-        lose_lock_with_mapping(cluster, mounts) as evaluate,
-        open(mounts[0] / "mapped", "r+b") as file,
-        mmap.mmap(file.fileno(), 0) as mapping,
-    ):
-        mapping[2:] = b"s"
-        mapping.flush()
-        assert evaluate("[libc.close(lock), store()][1]") == "True"
-    assert (mounts[1] / "mapped").read_bytes() == b"\0ls"
-
-
-@requires_root
-def test_an_untraced_opener_of_a_mapped_file_is_no_holder_of_a_lost_lock(cluster):
-    cluster.drop_mount_capabilities("sys_ptrace")
-    paused_mount, mount = cluster.mount(), cluster.mount()
-    for name in ("lock", "mapped"):
-        (mount / name).write_bytes(b"old")
-    script = "import mmap, os; m = mmap.mmap(os.open('mapped', os.O_RDWR), 0); m[:] = b'new'; m.flush()"
-    command = ["flock", "lock", "bash", "-c", "echo locked; read"]
-    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
-        holder.stdout.readline()
-        # Without the capability that the mount lacks, the writer can be traced.
-        with take_lock_during_pause(cluster, paused_mount, mount / "lock"), open(paused_mount / "mapped", "r+b"):
-            launcher = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
-            with subprocess.Popen([*launcher, sys.executable, "-c", script], cwd=paused_mount) as writer:
-                while writer.poll() is None:
-                    mmap.mmap(-1, 1)[0] = 1  # A page fault.
-            assert writer.returncode == 0
-    assert (mount / "mapped").read_bytes() == b"new"
-
-
-FORKING_HOLDER_SCRIPT = """
-import contextlib, fcntl, mmap, os, sys, time
-
-fcntl.flock(os.open("lock", os.O_RDONLY), fcntl.LOCK_EX)
-print(flush=True)
-for line in sys.stdin:
-    mapping = mmap.mmap(os.open(f"mapped{int(line)}", os.O_RDWR), 0)
-    print(flush=True)
-    time.sleep(0.002 * 1.4 ** int(line))
-    if os.fork() == 0:
-        os.read(0, 1)
-        with contextlib.suppress(OSError):
-            os.readv(os.open("/dev/zero", os.O_RDONLY), [mapping])
-            mapping.flush()
-        os._exit(0)
-    os.wait()
-    print(flush=True)
-"""
-
-
-def test_a_child_that_the_holder_of_a_lost_lock_forks_during_a_load_changes_nothing(cluster, mounts):
-    paused_mount, mount = mounts
-    names = [f"mapped{index}" for index in range(14)]
-    for name in ("lock", *names):
-        (mount / name).write_bytes(b"old")
-    command = [sys.executable, "-c", FORKING_HOLDER_SCRIPT]
-    with subprocess.Popen(
-        command, bufsize=0, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-    ) as holder:
-        holder.stdout.readline()
-        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
-            for index, name in enumerate(names):
-                holder.stdin.write(b"%d\n" % index)
-                holder.stdout.readline()
-                with (
-                    open(paused_mount / name, "rb") as file,
-                    mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping,
-                ):
-                    assert mapping[:] == b"old"
-                holder.stdin.write(b"!")
-                assert holder.stdout.readline() == b"\n"
-    assert {(mount / name).read_bytes() for name in names} == {b"old"}
-
-
-POLLER_SCRIPT = """
-import contextlib, fcntl, mmap, os, time
-
-os.open("mapped", os.O_RDWR)
-while True:
-    with open("lock", "rb") as file, contextlib.suppress(BlockingIOError):
-        time.sleep(0.002)
-        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    mmap.mmap(-1, 4096)[0] = 1  # A page fault.
-    time.sleep(0.002)
-"""
-
-
-def test_stores_survive_beside_a_process_that_polls_a_lost_lock(cluster, mounts):
-    paused_mount, mount = mounts
-    for name in ("lock", "mapped"):
-        (mount / name).write_bytes(b"old")
-    command = ["flock", "lock", "bash", "-c", "echo locked; read"]
-    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
-        holder.stdout.readline()
-        with (
-            take_lock_during_pause(cluster, paused_mount, mount / "lock"),
-            subprocess.Popen([sys.executable, "-c", POLLER_SCRIPT], cwd=paused_mount) as poller,
-            contextlib.ExitStack() as stack,
-        ):
-            stack.callback(poller.kill)
-            for _ in repeat_for(5):
-                with map_file(paused_mount / "mapped") as (_, mapping):
-                    mapping[:] = b"new"
-                    time.sleep(0.005)
-                    mapping.flush()
-            assert poller.poll() is None
-    assert (mount / "mapped").read_bytes() == b"new"
+        job = start_script(JOB_SCRIPT)
+        job.stdout.readline()
+        reader = stack.enter_context(contextlib.closing(sqlite3.connect(mount / "database", timeout=60)))
+        with cluster.pause_mount(paused_mount):
+            time.sleep(4)
+            assert reader.execute("SELECT id FROM entries").fetchall() == []
+        for entry_id in range(3):
+            assert start_script(WRITER_SCRIPT, str(entry_id)).stdout.readline() == b"committed\n"
+            if entry_id == 1:
+                job.stdin.write(b"\n")
+                job.stdout.readline()
+            time.sleep(1.2)
+        assert reader.execute("SELECT id FROM entries ORDER BY id").fetchall() == [(0,), (1,), (2,)]
 
 
 # It becomes the parent of the job, whose lock was opened by a process that has exited.
