@@ -30,3 +30,9 @@ A tester who had not written them read all changes up to 06d8f0a1, and a develop
 | 49765cdc: `dcfs bench faults --restart-mounts` does not wait for a killed mount's exit | As strict for data, errors and latency. Nothing checks that the process exits, and the outages are [no longer prolonged](bugs/fault-benchmark-takes-killed-mount-for-paused.md). |
 | `RestoreMarksTest.TheLargestFitIntoASuperblock…` trims the history, as the servers do | The same limit, but it no longer shows that a merge alone fits |
 | `ExcessLossTest.CountsLostStripes…` | The text of 0.4.1 is back, and passes |
+
+## Other runs
+
+- The tests of `scripts/test-upgrade` passed on 98815228 with each of 0.2.2, 0.3.0, 0.4.0, 0.4.1, 0.5.0 and 0.5.1.
+- [rare-seeds.md](rare-seeds.md#release-052) has the new seeds, and [fault-hours.md](fault-hours.md#five-servers-on-051-and-052) the hours of faults.
+- Not run: the reproducers of the earlier releases' bugs, `scripts/demo`, ARM, the PyTorch examples, and kernels before 7.3.

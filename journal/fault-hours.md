@@ -107,6 +107,19 @@ The logs show two more things, which were not examined:
   The seven warnings that I read followed a restart after `corrupt_raft_files`.
 - A drive was refused as holding foreign data, and not formatted again, after `corrupt_drive` and then `truncate_drive` on its server.
 
+## Five servers on 0.5.1 and 0.5.2
+
+The same run, at `nice -n -10`, with a load average of 30 to 180. The second form adds `--restart-mounts --set metadata.relay_threshold=0`.
+
+| Code | Form | Result | Calls | Faults | Longest read of a closed file | Longest call |
+| --- | --- | --- | --- | --- | --- | --- |
+| df71e0cb (0.5.1) | Default | Passed | 3,074,126 | 636 | 0.99 s | 4.64 s |
+| df71e0cb | Restarts and relays | **Failed** after 261 s, by [a defect of the benchmark](bugs/fault-benchmark-takes-killed-mount-for-paused.md) | | | | |
+| e1e830db | Restarts and relays | **Failed** after 803 s: the benchmark prolonged an outage, and a mount ended (U16) | | | | |
+| cffef051, with 49765cdc | Restarts and relays | Passed | 3,048,345 | 665 | 0.90 s | 4.21 s |
+
+One more start of the last run was stopped within a minute, because it had the wrong program. The later commits of 0.5.2 have not had such an hour.
+
 ## Latency with two failed leaders
 
 `test_latency.py`, one run each on a heavily loaded host. Seconds beyond the healthy median:

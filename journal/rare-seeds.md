@@ -182,3 +182,15 @@ It noticed the loss at 1034.8, and its first `fsync` of that file reported it at
 Only 2030075 failed, because [data that was stored again had no credit](bugs/stored-again-without-credit.md).
 
 `dcfs bench faults --restart-mounts --servers 6 --drives 1` ran for 8 minutes on 9a11b6ff, with 370,609 calls, 7 killed mounts and no violation.
+
+## Release 0.5.2
+
+1,244 new seeds from 9000000 ran on c26ef1de, and three exceeded a latency limit. None lost data or gave a wrong answer. The causes are from their logs, and were not confirmed.
+
+| Seed | Failure | What is known |
+| --- | --- | --- |
+| 9000697 | A lookup of 6.24 s, against 5.5 s | A writer crashed. Its shard's leader changed 2.6 s later and again 1.4 s after that, and the lease was revoked 1.6 s after the second election (E136). |
+| 9000797 | Lookups of 5.61 s | Two clients crashed. One server changed its address at that moment, and another 3.4 s later (probably E136). |
+| 9000730 | Calls of over 6 s | A power cut, with one server absent and one with a delay of 207 ms. The calls ended when the absent one returned, which fits E11. |
+
+On earlier commits of this release, 2 of 450 seeds gave E59. The four recovery simulations passed 200 new seeds each, from 700000.
