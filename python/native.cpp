@@ -223,6 +223,7 @@ PYBIND11_MODULE(_native, module) {
   dcfs::python::define_file(module);
   dcfs::python::define_client(module);
   module.def("make_syncing_flush", dcfs::python::make_syncing_flush);
+  module.def("get_process_key", dcfs::python::get_process_key);
   module.def("get_inode_id", dcfs_internal_get_inode_id);
   // Keeps the GIL, so that daemon threads do not run into ESHUTDOWN meanwhile.
   module.def("disconnect_all", dcfs_internal_disconnect_all);

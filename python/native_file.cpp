@@ -37,7 +37,7 @@ auto File::record_write_failure(Function function) {
     return function();
   } catch (const dcfs::Error& error) {
     // A forked child inherits the parent's buffers, which it must not write.
-    if (is_error_output_enabled_ && process_id_ == getpid()) {
+    if (is_error_output_enabled_ && process_key_ == get_process_key()) {
       std::fprintf(stderr, "dcfs: %s was not closed, and its writes have failed: %s\n", path_.c_str(), error.what());
       is_error_output_enabled_ = false;
     }
@@ -61,7 +61,7 @@ File::~File() {
 }
 
 SharedObject<dcfs::File> File::share() {
-  if (!is_writable_ && !is_closed() && process_id_ != getpid()) reopen_in_child();
+  if (!is_writable_ && !is_closed() && process_key_ != get_process_key()) reopen_in_child();
   check_open();
   return file_;
 }
@@ -80,7 +80,7 @@ void File::reopen_in_child() {
   }));
   // Another thread may have reopened or closed the file meanwhile.
   if (file_.get() != inherited.get()) return;
-  process_id_ = getpid();
+  process_key_ = get_process_key();
   file_ = std::move(reopened);
 }
 
@@ -128,7 +128,7 @@ size_t File::write(py::handle object, std::optional<int64_t> offset) {
 
 void File::flush() {
   check_open();
-  if (syncs_on_flush_ && process_id_ == getpid()) sync();
+  if (syncs_on_flush_ && process_key_ == get_process_key()) sync();
 }
 
 void File::sync() {
@@ -138,7 +138,7 @@ void File::sync() {
 void File::close() {
   const py::object get_client = std::move(get_client_);  // It keeps the connection alive.
   const SharedObject<dcfs::File> shared = std::move(file_);
-  if (shared.get() == nullptr || process_id_ != getpid()) return;
+  if (shared.get() == nullptr || process_key_ != get_process_key()) return;
   const bool is_in_use = !shared.is_last_reference();
   record_write_failure([&] { shared.run([&](dcfs::File& file) { is_in_use ? file.sync() : file.close(); }); });
 }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "gil.h"
+#include "process_key.h"
 
 namespace dcfs::python {
 
@@ -51,7 +52,7 @@ class File {
   const std::string path_;
   const bool is_writable_;
   py::object get_client_;
-  pid_t process_id_ = getpid();
+  uint64_t process_key_ = get_process_key();
   bool syncs_on_flush_ = false;
   bool has_failed_write_ = false;
   bool is_error_output_enabled_ = false;

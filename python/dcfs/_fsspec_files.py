@@ -15,6 +15,7 @@ from typing import IO, Any
 
 from fsspec.transaction import Transaction
 
+from dcfs import _native
 from dcfs._client import Client
 from dcfs._file_wrappers import list_with_wrappers, write_pending_data
 
@@ -83,7 +84,7 @@ class TransactionFile(io.BufferedWriter):
 
     def __init__(self, client: Client, path: str) -> None:
         self._client = client
-        self._process_id = os.getpid()
+        self._process_key = _native.get_process_key()
         self._path = path
         self._temporary_path = posixpath.join(posixpath.dirname(path), f".dcfs-transaction-{uuid.uuid4().hex}.tmp")
         self._has_failed = self._is_prepared = self._is_finished = False
@@ -118,7 +119,7 @@ class TransactionFile(io.BufferedWriter):
 
     def prepare(self) -> None:
         """Does all of commit() but the rename."""
-        if os.getpid() != self._process_id:
+        if _native.get_process_key() != self._process_key:
             raise ChildProcessError(errno.ECHILD, "a forked child cannot commit a file of its parent", self._path)
         if self._is_prepared or self._is_finished:
             return
@@ -162,7 +163,7 @@ class TransactionFile(io.BufferedWriter):
             self._is_finished = True
 
     def discard(self) -> None:
-        if self._is_finished or os.getpid() != self._process_id:
+        if self._is_finished or _native.get_process_key() != self._process_key:
             return
         self._is_finished = True
         with contextlib.suppress(OSError):
@@ -185,11 +186,11 @@ class FileTransaction(Transaction):  # type: ignore[misc]
         if self.fs._intrans:
             raise RuntimeError("a transaction is already active on this file system, and transactions cannot be nested")
         super().start()
-        self._process_id = os.getpid()
+        self._process_key = _native.get_process_key()
 
     def check_process(self, path: str) -> None:
         """Refuses `path` in a forked child, because the parent would never commit it."""
-        if self.fs._intrans and os.getpid() != self._process_id:
+        if self.fs._intrans and _native.get_process_key() != self._process_key:
             raise ChildProcessError(errno.ECHILD, "a forked child cannot write in the transaction of its parent", path)
 
     def complete(self, commit: bool = True) -> None:

@@ -12,7 +12,7 @@ import shutil
 import fsspec
 import pytest
 from harness import import_package
-from system_calls import NOBODY, requires_root, run_in_child, switch_user
+from system_calls import NOBODY, requires_root, run_as_process_1, run_in_child, switch_user
 
 
 @pytest.fixture
@@ -157,6 +157,15 @@ def test_a_forked_child_cannot_write_in_the_transaction_of_its_parent(file_syste
     with file_system.transaction:
         run_in_child(write_files)
     assert file_system.client.listdir("/") == ["immediate"]
+
+
+@requires_root
+def test_a_forked_child_with_the_process_id_of_its_ancestor_cannot_write_in_its_transaction(file_system):
+    def write_in_descendant():
+        with file_system.transaction, pytest.raises(ChildProcessError, match="/refused"):
+            run_as_process_1(lambda: file_system.pipe("/refused", b"1"))
+
+    run_as_process_1(write_in_descendant)
 
 
 def test_a_nested_transaction_is_refused_and_leaves_the_outer_one_intact(file_system):

@@ -11,7 +11,7 @@ import threading
 import pytest
 from harness import MIB, import_package
 from library_programs import read_file, run_python, write_file
-from system_calls import run_in_child
+from system_calls import requires_root, run_as_process_1, run_in_child
 
 APPEND_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_APPEND
 
@@ -175,6 +175,16 @@ def test_a_forked_child_reads_the_inode_that_the_parent_opened(cluster, client):
     for file in files:
         assert file.read() == b"tents"
         file.close()
+
+
+@requires_root
+def test_a_forked_child_with_the_process_id_of_its_ancestor_reopens_a_file(client):
+    def read_in_descendant():
+        with client.open_raw("file") as file:
+            return os.getpid(), *run_as_process_1(lambda: (os.getpid(), file.read()))
+
+    write_file(client, "file", b"contents")
+    assert run_as_process_1(read_in_descendant) == (1, 1, b"contents")
 
 
 def test_a_forked_child_has_none_of_the_sockets_of_its_parent(cluster):

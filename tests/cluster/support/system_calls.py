@@ -18,6 +18,7 @@ NOBODY = 65534
 AT_FDCWD = -100
 CLONE_FS = 0x200
 CLONE_NEWNS = 0x20000
+CLONE_NEWPID = 0x20000000
 MNT_DETACH = 2
 RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
@@ -155,6 +156,16 @@ def run_in_children(function, argument_lists):
 
 def run_in_child(function, *arguments):
     return run_in_children(function, [arguments])[0]
+
+
+def run_as_process_1(function):
+    """Calls `function` in the first process of a new PID namespace."""
+
+    def fork_into_namespace():
+        assert LIBC.unshare(CLONE_NEWPID) == 0
+        return run_in_child(function)
+
+    return run_in_child(fork_into_namespace)
 
 
 def forbid_system_call(call_number):
