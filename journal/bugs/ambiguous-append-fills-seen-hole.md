@@ -6,4 +6,4 @@
 - **Fix.** Once a call through a descriptor has shown that flag, its ambiguous writes fill no hole, and give `EIO`.
 - **Cost.** An ambiguous write without the flag through the same descriptor fails too.
 - **Test.** `test_a_descriptor_that_has_appended_fills_no_hole_that_was_read`.
-- **Open.** A descriptor that has never shown the flag since the last upgrade or restart: [why](../open-mount-limits.md).
+- **Open.** A descriptor that has never shown the flag: [why](../open-mount-limits.md).

@@ -30,6 +30,7 @@ enum class RestartRecord : uint8_t {
   kRepliedThread,      // The thread.
   kResizingThread,     // The inode.
   kProtectedEntries,   // None.
+  kAppendFlag,         // The handle.
 };
 
 struct RestartKey {

@@ -74,6 +74,8 @@ class AsynchronousAppends {
     bool is_later_part_ = false;
   };
 
+  bool has_shown_append_flag() const { return has_shown_append_flag_; }
+
  private:
   friend class StateSerializer;
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "client/upgrade/restart_log.h"
+#include "common/file_mode.h"
 #include "common/log.h"
 #include "common/scope_exit.h"
 #include "fuse/coherence/caller.h"
@@ -302,12 +303,16 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
                                         SplitIoTracker::InFlightRequest& in_flight_request,
                                         AsynchronousAppends::Write& write, Caller caller) {
   WritePlacement placement{};
+  const AsynchronousAppends& appends = open_files_.at(handle).asynchronous_appends;
+  const bool had_shown_append_flag = appends.has_shown_append_flag();
   {
     const auto pending_request = state_.split_io_tracker.record_pending_request(transfer.inode, transfer.thread_id);
     DCFS_CO_ASSIGN_OR_RETURN(
         placement, co_await write.find_placement(transfer, payload.data, state_.sizes.get_size(transfer.inode),
                                                  inspection_workers_));
   }
+  if (!had_shown_append_flag && appends.has_shown_append_flag())
+    file_system_.get_restart_log().put({client::RestartRecord::kAppendFlag, {handle}}, true);
   const bool is_append = (transfer.flags & O_APPEND) != 0;
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle, co_await get_write_handle(transfer.inode, handle, is_append));
   if (placement == WritePlacement::kAtOffset) in_flight_request.complete_copied_block(write_handle, payload.data);
@@ -432,7 +437,13 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
   }
   if (!(mode & FALLOC_FL_PUNCH_HOLE))
     DCFS_CO_RETURN_IF_ERROR(co_await check_allocation(file_system_, inode, offset, length));
-  if (mode == FALLOC_FL_KEEP_SIZE) co_return {};
+  if (mode == FALLOC_FL_KEEP_SIZE) {
+    if (request.get_caller().uid == 0) co_return {};
+    // The kernel has cleared only the set-id bits of its cached mode.
+    DCFS_CO_ASSIGN_OR_RETURN(const auto attributes,
+                             co_await file_system_.get_attributes(inode, RemoteWrites::kIgnored));
+    if (get_set_id_bits(attributes.mode()) == 0) co_return {};
+  }
   const auto inode_lock = state_.pages.record_locking_request(inode);
   const auto exclusive_request = state_.split_io_tracker.record_exclusive_request(inode, request.get_caller().pid);
   proto::SetAttributes::Request changes;
@@ -545,6 +556,7 @@ Task<Status> FileOperations::release(Request& request, InodeId inode, fuse_file_
   const std::optional<FileHandle> second_handle = open_files_.extract(file.fh).mapped().second_handle;
   Status status = co_await locks_.release_open_file_locks(inode, file);
   state_.notifier.set_mappings_traceable(file.fh, false);
+  file_system_.get_restart_log().erase({client::RestartRecord::kAppendFlag, {file.fh}});
   file_system_.get_restart_log().erase({client::RestartRecord::kFileHandle, {file.fh}});
   for (const std::optional<FileHandle> handle : {second_handle, std::optional(file.fh)}) {
     const Status close_status = handle ? co_await state_.split_io_tracker.close(*handle) : Status();

@@ -283,7 +283,16 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     state.nested_mounts.start_recovery();
   }
 
+  static void recover_append_flags(FileOperations& files, const client::RestartLog& log) {
+    for (const auto& record : log.list_entries(client::RestartRecord::kAppendFlag)) {
+      // A program of release 0.5.2 leaves the record when it releases the handle.
+      if (const auto file = files.open_files_.find(record.ids[0]); file != files.open_files_.end())
+        file->second.asynchronous_appends.has_shown_append_flag_ = true;
+    }
+  }
+
   static void start_tasks(RequestServer& server) {
+    recover_append_flags(server.files_.value(), server.file_system_.get_restart_log());
     server.state_.value().split_io_tracker.read_heads_.recover_heads();
     server.state_.value().split_io_tracker.unfinished_writes_.recover_writes();
     recover_nested_mounts(server.state_.value(), server.file_system_.get_restart_log());

@@ -251,7 +251,7 @@ def test_an_uncontended_large_append_succeeds_although_its_entry_is_reused(clust
     assert hash((mounts[1] / "log").read_bytes()) == hash(b"a" + bytes(record) * 2)
 
 
-def append_beside_sparse_extension(cluster, mounts, first_flags):
+def append_beside_sparse_extension(cluster, mounts, first_flags, replace_program=lambda mount: None):
     """Returns True if an append with a reused entry succeeds where a reader has seen a hole."""
     first, second, third = (*mounts, cluster.mount())
     ring, record = Ring(1), bytearray(b"a" * BLOCK_SIZE)
@@ -263,6 +263,8 @@ def append_beside_sparse_extension(cluster, mounts, first_flags):
         # It waits for the reply to a POLL.
         ring.submit_write(descriptor, head := bytearray(b"o" * BLOCK_SIZE), 0, first_flags)
         assert ring.wait_for_result() == len(head)
+        os.fsync(descriptor)
+        replace_program(first)
         os.pwrite(other, head, 0)
         os.fsync(other)
         with cluster.pause_mount(first):

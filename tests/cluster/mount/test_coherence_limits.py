@@ -12,7 +12,9 @@ import time
 from harness import MIB, make_data
 from system_calls import (
     BLOCK_SIZE,
+    FALLOC_FL_KEEP_SIZE,
     NOBODY,
+    allocate_range,
     find_torn_block,
     in_each_kernel_mode,
     open_descriptor,
@@ -98,6 +100,7 @@ def test_open_descriptor_clears_set_id_bits_that_either_mount_has_set(mounts):
         lambda descriptor: os.write(descriptor, b"x"),
         lambda descriptor: os.ftruncate(descriptor, 1),
         lambda descriptor: os.posix_fallocate(descriptor, 0, 100),
+        lambda descriptor: allocate_range(descriptor, FALLOC_FL_KEEP_SIZE, 0, 200),
     ]
     with open_descriptor(first / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
 
@@ -112,6 +115,7 @@ def test_open_descriptor_clears_set_id_bits_that_either_mount_has_set(mounts):
                 assert stat.S_IMODE((second / "file").stat().st_mode) == 0o777
         (second / "file").chmod(0o6777)
         os.write(descriptor, b"x")
+        allocate_range(descriptor, FALLOC_FL_KEEP_SIZE, 0, 200)
         assert stat.S_IMODE((second / "file").stat().st_mode) == 0o6777
 
 

@@ -17,6 +17,7 @@ import pytest
 from harness import Cluster, run_command, wait_until
 from mount_state import TABLES, upgrade_and_read_tables
 from system_calls import BLOCK_SIZE, allocate_range, open_descriptor, requires_root
+from test_asynchronous_appends import append_beside_sparse_extension
 from test_cached_sizes import get_cached_size
 from test_frozen_mounts import BUSY_PROCESSOR, compute_with_long_time_slice, set_long_time_slice
 from test_late_replies import FALLOC_FL_ZERO_RANGE
@@ -24,6 +25,7 @@ from test_lock_loss import get_errno
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import is_loadable, map_file, repeat_for
 from test_mount_restart import crash_and_restart, list_process_ids
+from test_mount_upgrade import upgrade_mount
 
 pytestmark = requires_root
 
@@ -197,3 +199,13 @@ def test_only_the_first_fsync_of_a_new_descriptor_reports_lost_stores(cluster, m
         errors = [get_errno(os.fsync, file) for _ in range(3)]
         assert (errors[0], errors[2]) == (errno.EIO, 0) or file.read() != b"old"
     assert errors[1] == 0
+
+
+@requires_x86_64
+def test_a_descriptor_that_has_appended_before_an_upgrade_fills_no_hole_that_was_read(cluster, mounts):
+    def upgrade_twice(mount):
+        for _ in range(2):
+            upgrade_mount(mount)
+        time.sleep(3)  # Until the new program has pruned the offsets, it lets no write fill a hole.
+
+    assert not append_beside_sparse_extension(cluster, mounts, os.RWF_APPEND, upgrade_twice)
