@@ -7,5 +7,5 @@
 - **Fix.** A close waits while a READ through its descriptor overlaps an invalidation in progress. The descriptor keeps the file system mounted until then.
 - **Rejected.** Sending all notifications from other threads: the READ itself can need one, to make room for its credit.
 - **Cost.** In an outage, such a close waits as long as its read.
-- **Remains.** A mapping that outlives its descriptor ends without a request. A tester (a model) hung an unmount that way within 9 to 104 attempts, beside another mount's truncations. From reading, a notification that raises the size can wait for a page too.
+- **Later.** A mapping that outlives its descriptor ends without a request, and needed [a second fix](unmount-waits-for-mapping.md).
 - **Test.** `test_a_close_leaves_no_invalidation_waiting_for_its_read_ahead`.

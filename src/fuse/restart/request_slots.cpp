@@ -88,13 +88,16 @@ std::vector<std::string> RequestSlots::list_requests() {
   return requests;
 }
 
-std::set<uint64_t> RequestSlots::list_nodes(std::span<const char> memory) {
-  std::set<uint64_t> nodes;
+std::vector<fuse_in_header> RequestSlots::list_headers(std::span<const char> memory) {
+  std::vector<fuse_in_header> headers;
   for (const Slot& slot : std::span(reinterpret_cast<const Slot*>(memory.data()), memory.size() / kSlotSize)) {
     if (slot.header.len == 0) break;
-    if (has_request_id(slot.header)) nodes.insert(slot.header.nodeid);
+    // If the slot is reused after this load, the id is that of an answered request.
+    const uint64_t request_id = __atomic_load_n(&slot.header.unique, __ATOMIC_ACQUIRE);
+    if (request_id != 0)
+      headers.push_back({.opcode = slot.header.opcode, .unique = request_id, .nodeid = slot.header.nodeid});
   }
-  return nodes;
+  return headers;
 }
 
 void RequestSlots::free_slot(Slot& slot) {

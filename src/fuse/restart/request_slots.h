@@ -7,7 +7,6 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -36,8 +35,8 @@ class RequestSlots {
   void erase_request(uint64_t request_id);
   // Returns the first kSlotSize bytes of each request, in the order of their ids.
   std::vector<std::string> list_requests();
-  // Returns the nodes of the requests in the `memory` of another process's slots.
-  static std::set<uint64_t> list_nodes(std::span<const char> memory);
+  // Returns the ids, opcodes and nodes of the requests in the `memory` of another process's slots.
+  static std::vector<fuse_in_header> list_headers(std::span<const char> memory);
 
  private:
   struct Slot {

@@ -56,8 +56,14 @@ std::shared_ptr<RequestSlots> RestartMemory::open_backing_request_slots(int devi
   return std::make_shared<RequestSlots>(get_region(kBackingSlotsOffset), kSlotsOffset - kBackingSlotsOffset, device);
 }
 
+std::vector<fuse_in_header> RestartMemory::list_request_headers() const {
+  return RequestSlots::list_headers({mapping_.get() + kSlotsOffset, kLogOffset - kSlotsOffset});
+}
+
 std::set<uint64_t> RestartMemory::list_requested_nodes() const {
-  return RequestSlots::list_nodes({mapping_.get() + kSlotsOffset, kLogOffset - kSlotsOffset});
+  std::set<uint64_t> nodes;
+  for (const fuse_in_header& request : list_request_headers()) nodes.insert(request.nodeid);
+  return nodes;
 }
 
 void RestartMemory::set_responsible_supervisor(int lifetime_pipe) const {

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <linux/fuse.h>
+
 #include <array>
 #include <atomic>
 #include <climits>
 #include <memory>
 #include <set>
+#include <vector>
 
 #include "common/files.h"
 #include "common/units.h"
@@ -60,7 +63,8 @@ class RestartMemory {
   // A program calls each at most once: for the mount's connection, and for that of its SyncDevice.
   std::shared_ptr<RequestSlots> open_request_slots(int device) const;
   std::shared_ptr<RequestSlots> open_backing_request_slots(int device) const;
-  // For another process. Returns the nodes of the requests that the mount has read and not answered.
+  // For another process. Both list the requests that the mount has read and not answered.
+  std::vector<fuse_in_header> list_request_headers() const;
   std::set<uint64_t> list_requested_nodes() const;
 
   // Both take either end of a supervisor's lifetime pipe.

@@ -15,6 +15,7 @@
 #include "fuse/coherence/parallel_invalidation.h"
 #include "fuse/coherence/raised_sizes.h"
 #include "fuse/procfs/descriptor_table.h"
+#include "fuse/supervisor/unmount_probe.h"
 #include "fuse/transport/notifications.h"
 #include "fuse/transport/superblock_error.h"
 #include "fuse/upgrade/inherited_mount.h"
@@ -32,21 +33,45 @@ bool wait_for_hang_up(int pipe, Duration timeout) {
   return ::poll(&entry, 1, static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count())) > 0;
 }
 
+// Returns false if the kernel expects no reply to `request_id` on `device`.
+bool try_fail_request(int device, uint64_t request_id) {
+  const fuse_out_header reply{.len = sizeof(reply), .error = -ENOTCONN, .unique = request_id};
+  return ::write(device, &reply, sizeof(reply)) > 0;
+}
+
+// Returns the errno of the read from `device`, or 0.
+int fail_next_request(int device, std::span<fuse_in_header> buffer) {
+  if (::read(device, buffer.data(), buffer.size_bytes()) <= 0) return errno;
+  if (const std::optional<std::string> reply = make_standalone_reply(buffer.front())) {
+    std::ignore = ::write(device, reply->data(), reply->size());
+  } else {
+    try_fail_request(device, buffer.front().unique);  // Some requests take no reply.
+  }
+  return 0;
+}
+
 // Fails each request on `device` until the pipe `end_pipe` hangs up or the connection ends.
 void fail_requests(int device, int end_pipe) {
-  std::vector<fuse_in_header> request(kRequestBufferSize / sizeof(fuse_in_header));
+  std::vector<fuse_in_header> buffer(kRequestBufferSize / sizeof(fuse_in_header));
   std::array<pollfd, 2> entries{{{.fd = end_pipe}, {.fd = device, .events = POLLIN}}};
   while (::poll(entries.data(), entries.size(), -1) >= 0 && entries[0].revents == 0) {
-    if (::read(device, request.data(), std::span(request).size_bytes()) > 0) {
-      if (const std::optional<std::string> reply = make_standalone_reply(request.front())) {
-        std::ignore = ::write(device, reply->data(), reply->size());
-        continue;
-      }
-      const fuse_out_header reply{.len = sizeof(reply), .error = -ENOTCONN, .unique = request.front().unique};
-      std::ignore = ::write(device, &reply, sizeof(reply));  // Some requests take no reply.
-    } else if (errno != EAGAIN) {
-      return;
-    }
+    if (const int error_number = fail_next_request(device, buffer); error_number != 0 && error_number != EAGAIN) return;
+  }
+}
+
+// A read-ahead does not keep the file system mounted. So an unmount can wait for a notification that waits for the page
+// of a READ, whose reply needs a later notification. Nobody can use those pages any more.
+void unblock_unmount(int device, int connection, const RestartMemory& memory) {
+  bool has_failed_read = false;
+  bool has_write_back = false;
+  for (const fuse_in_header& request : memory.list_request_headers()) {
+    if (request.opcode == FUSE_READ) has_failed_read |= try_fail_request(connection, request.unique);
+    has_write_back |= request.opcode == FUSE_WRITE;
+  }
+  // The READ can also be queued, because the mount's event loop is blocked. So can further write-backs.
+  if (has_failed_read || has_write_back) return;
+  std::vector<fuse_in_header> buffer(kRequestBufferSize / sizeof(fuse_in_header));
+  while (fail_next_request(device, buffer) == 0) {
   }
 }
 
@@ -110,10 +135,10 @@ Status restart_mount(const RestartMemory& memory, int lifetime, int page_records
 }
 
 // Returns once `lifetime` has hung up and no successor follows. Returns false if another supervisor is responsible.
-bool restart_after_each_crash(int device, int lifetime, int page_records, const RestartMemory& memory) {
+bool restart_after_each_crash(int device, int lifetime, int page_records, const RestartMemory& memory,
+                              const std::function<void()>& check_unmount) {
   while (true) {
-    pollfd mount{.fd = lifetime};
-    while (::poll(&mount, 1, -1) < 0) DCFS_CHECK(errno == EINTR);
+    while (!wait_for_hang_up(lifetime, UnmountProbe::kInterval)) check_unmount();
     if (!memory.is_responsible_supervisor(lifetime)) return false;
     if (!memory.get_header().is_restartable || wait_for_hang_up(device, 0s)) return true;
     if (const Status status = restart_mount(memory, lifetime, page_records); !status.is_ok()) {
@@ -173,7 +198,10 @@ Status run_supervisor(const SupervisorDescriptors& descriptors) {
       });
     });
   });
-  is_responsible = restart_after_each_crash(device, lifetime, memory_file, restart_memory);
+  const UnmountProbe probe(device, end_reader.get());
+  is_responsible = restart_after_each_crash(device, lifetime, memory_file, restart_memory, [&] {
+    if (probe.is_unmount_blocked()) unblock_unmount(device, descriptors.at(5), restart_memory);
+  });
   end_writer = UniqueDescriptor();
   // This fails the requests that the mount has read, unless another supervisor has the same descriptors.
   ::close(descriptors.at(5));

@@ -8,7 +8,7 @@
 
 // The child process of each mount, which acts for it while it is paused and after its death. It invalidates the pages
 // whose leases the mount does not renew, and starts a successor after a crash. If there is none, it fails the requests
-// that would keep a killed mount from exiting.
+// that would keep a killed mount from exiting, and the read-aheads that block an unmount.
 namespace dcfs::fuse {
 
 // The hidden subcommand of this executable that calls run_supervisor() with its arguments.

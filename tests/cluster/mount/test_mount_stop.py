@@ -1,6 +1,7 @@
 """A mount that is told to stop commits its writes, and unmounts only itself."""
 
 import contextlib
+import ctypes
 import mmap
 import multiprocessing
 import os
@@ -13,8 +14,11 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, make_data, run_command, wait_until
-from system_calls import requires_root
+from system_calls import LIBC, open_descriptor, requires_root
 from test_mappings import repeat_for
+
+# Where an unmount waits for the notifications in progress.
+LOCK_FUNCTIONS = ("fuse_sb_destroy", "fuse_mount_remove")
 
 
 def get_device(path):
@@ -127,3 +131,44 @@ def test_a_close_leaves_no_invalidation_waiting_for_its_read_ahead(cluster):
             time.sleep(0.002)
         if wait([pool.submit(os.close, descriptor)], timeout=1).done:
             assert not any("folio_wait" in (task / "stack").read_text() for task in tasks.iterdir())
+
+
+@requires_root
+@pytest.mark.usefixtures("private_mount_namespace")
+@pytest.mark.parametrize("is_mount_paused", [False, True])
+def test_an_unmount_waits_for_no_read_ahead_of_a_mapping_without_a_descriptor(cluster, is_mount_paused):
+    """The pause leaves the reads in the kernel's queue, as a blocked event loop does."""
+    mount, size = cluster.mount(), 128 * MIB
+    process = cluster.mount_processes[mount]
+    with open(cluster.mount() / "file", "wb") as file:
+        os.pwrite(file.fileno(), b"x" * 16 * MIB, 2 * size)
+    # mmap.mmap keeps a duplicate of the descriptor.
+    map_pages = ctypes.CFUNCTYPE(ctypes.c_void_p, *[ctypes.c_long] * 6)(("mmap", LIBC))
+    with open_descriptor(mount / "file", os.O_RDWR) as descriptor:
+        address = map_pages(0, 3 * size, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, 0)
+    assert ctypes.string_at(address, size) == bytes(size)
+    with contextlib.ExitStack() as stack:
+        if is_mount_paused:
+            # The supervisor's invalidation of the loaded pages then waits for this one.
+            LIBC.madvise(ctypes.c_void_p(address), ctypes.c_size_t(size), mmap.MADV_DONTNEED)
+            with open_descriptor(mount / "file", os.O_RDONLY) as descriptor:
+                os.posix_fadvise(descriptor, 0, 4 * MIB, os.POSIX_FADV_DONTNEED)
+            stack.enter_context(cluster.pause_mount(mount))
+            LIBC.madvise(ctypes.c_void_p(address), ctypes.c_size_t(4096), mmap.MADV_WILLNEED)
+            time.sleep(2.5)
+        else:
+            for server_id in range(len(cluster.get_servers())):
+                stack.callback(cluster.signal_server, server_id, signal.SIGCONT)
+                cluster.signal_server(server_id, signal.SIGSTOP)
+            # The pages are dropped when the session expires, and some of these reads begin meanwhile.
+            for index, _ in zip(range(2000), repeat_for(3.5), strict=False):
+                page = ctypes.c_void_p(address + 2 * size + (2000 - index) * 8192)
+                LIBC.madvise(page, ctypes.c_size_t(4096), mmap.MADV_WILLNEED)
+                time.sleep(0.002)
+        assert LIBC.munmap(ctypes.c_void_p(address), ctypes.c_size_t(3 * size)) == 0
+        unmount = subprocess.Popen(["umount", "--lazy", "--no-canonicalize", mount])
+        time.sleep(0.5)
+        wait_channel = Path(f"/proc/{unmount.pid}/wchan")
+        wait_until(lambda: unmount.poll() is not None or wait_channel.read_text() not in LOCK_FUNCTIONS, timeout=10)
+    assert unmount.wait(20) == 0
+    assert process.wait(20) == 0
