@@ -7,6 +7,7 @@
 #include "admin/background_process.h"
 #include "cli/mount_client.h"
 #include "client/upgrade/client_state.h"
+#include "client/upgrade/logged_map.h"
 #include "cluster/lineage_succession.h"
 #include "cluster/volumes.h"
 #include "common/log.h"
@@ -40,10 +41,11 @@ Result<Credential> load_credential(const ClientConfig& config, const RestartMemo
   return saved_pem.empty() ? Credential::load(config.credential) : Credential::parse(saved_pem);
 }
 
-Result<std::unique_ptr<ClientRuntime>> reconnect_cluster(const ClientConfig& config, const InheritedMount& mount,
-                                                         const RestartMemory& memory) {
+Result<std::unique_ptr<ClientRuntime>> reconnect_cluster(
+    const ClientConfig& config, const InheritedMount& mount, const RestartMemory& memory,
+    const std::optional<proto::MapDelta>& initial_map = std::nullopt) {
   DCFS_ASSIGN_OR_RETURN(const Credential credential, load_credential(config, memory));
-  auto client = std::make_unique<ClientRuntime>(config, credential, Role::kClient);
+  auto client = std::make_unique<ClientRuntime>(config, credential, Role::kClient, initial_map);
   if (mount.lineage_id != 0)
     client->get_loop().run_function([&] { client->get_cluster().set_stored_lineage_id(mount.lineage_id); });
   DCFS_RETURN_IF_ERROR(client->connect_cluster());
@@ -100,18 +102,20 @@ Status wait_for_retry(int connection) {
 }
 
 // An exit fails every open descriptor. But no call can time out or be interrupted during this wait. After an upgrade it
-// has no deadline, because mappings can have stores that only this process can write back.
+// has no deadline, because mappings can have stores that only this process can write back. After a crash, the
+// second attempt needs no server if the restart log has a map.
 Result<std::unique_ptr<ClientRuntime>> wait_for_cluster(const std::filesystem::path& config_path,
                                                         const fuse::KernelOptions& fuse_options,
                                                         const InheritedMount& mount, const RestartMemory& memory) {
   const TimePoint start_time = std::chrono::steady_clock::now();
   Duration timeout_extension = fuse_options.io_timeout_extension.value_or(0s);
+  std::optional<proto::MapDelta> logged_map;
   const auto connect = [&]() -> Result<std::unique_ptr<ClientRuntime>> {
     DCFS_ASSIGN_OR_RETURN(ClientConfig config, load_config(config_path, mount, memory));
     apply_mount_options(config, fuse_options, mount.channel.mount_path);
     config.file_system.client_id = memory.get_header().client_id;
     timeout_extension = config.file_system.io_timeout_extension;
-    return reconnect_cluster(config, mount, memory);
+    return reconnect_cluster(config, mount, memory, logged_map);
   };
   while (true) {
     Result<std::unique_ptr<ClientRuntime>> client = connect();
@@ -122,6 +126,8 @@ Result<std::unique_ptr<ClientRuntime>> wait_for_cluster(const std::filesystem::p
     }
     DCFS_LOG_WARNING("cannot resume the mount yet: {}", client.get_status().get_message());
     DCFS_RETURN_IF_ERROR(wait_for_retry(mount.channel.connection_descriptor));
+    if (mount.is_restart() && client.get_code() == ErrorCode::kUnreachable)
+      logged_map = client::find_logged_map(memory.get_log_memory(), RestartMemory::kLogSize);
   }
 }
 

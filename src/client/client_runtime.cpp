@@ -55,7 +55,8 @@ Result<std::unique_ptr<ClientRuntime>> ClientRuntime::create(const std::filesyst
   return create(config, role);
 }
 
-ClientRuntime::ClientRuntime(const ClientConfig& config, const Credential& credential, Role role)
+ClientRuntime::ClientRuntime(const ClientConfig& config, const Credential& credential, Role role,
+                             const std::optional<proto::MapDelta>& initial_map)
     : config_(config), credential_(credential) {
   loop_.run_function([&] {
     // Clients share one configuration, and must not all follow the map on its first server.
@@ -66,7 +67,7 @@ ClientRuntime::ClientRuntime(const ClientConfig& config, const Credential& crede
     // An administrator's commands scan the whole group table.
     const GroupId initial_group_count = role == Role::kClient ? ClusterClient::kDefaultInitialGroupCount : 0;
     cluster_ = std::make_unique<ClusterClient>(*endpoint_, std::move(seeds), ClusterClient::MapSource::kAnyServer,
-                                               initial_group_count);
+                                               initial_group_count, initial_map);
   });
 }
 

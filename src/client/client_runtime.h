@@ -19,8 +19,9 @@ class ClientRuntime {
   // Uses the administrator credential if `role` needs it. Makes no call yet.
   static Result<std::unique_ptr<ClientRuntime>> create(const ClientConfig& config, Role role);
   static Result<std::unique_ptr<ClientRuntime>> create(const std::filesystem::path& config_path, Role role);
-  // Ignores the credential files of `config`.
-  ClientRuntime(const ClientConfig& config, const Credential& credential, Role role);
+  // Ignores the credential files of `config`. ClusterClient describes `initial_map`.
+  ClientRuntime(const ClientConfig& config, const Credential& credential, Role role,
+                const std::optional<proto::MapDelta>& initial_map = std::nullopt);
   ~ClientRuntime();
 
   // Moves read-ahead and large writes to the configured number of threads. Call it before connect_file_system().

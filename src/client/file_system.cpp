@@ -9,6 +9,7 @@
 #include "client/monitoring/statistics_recorder.h"
 #include "client/types/posix_types.h"
 #include "client/upgrade/client_state.h"
+#include "client/upgrade/logged_map.h"
 #include "client/volume/volume_calls.h"
 #include "cluster/team_credentials.h"
 #include "common/inode_number.h"
@@ -141,6 +142,7 @@ struct FileSystem::Components : client::SessionObserver {
   client::FileReader reader;
   client::OpenFileTable files;
   client::StatisticsRecorder statistics{files, metadata_cache};
+  TaskScope tasks;
 };
 
 FileSystem::FileSystem(ClusterClient& cluster, FileSystemOptions options)
@@ -187,6 +189,7 @@ void FileSystem::restore_state(std::string_view state) {
 
 void FileSystem::attach_restart_log(std::shared_ptr<char> memory, size_t size) {
   client::attach_restart_log(components_->get_tables(), std::move(memory), size);
+  components_->tasks.spawn(client::log_each_map(components_->cluster, get_restart_log()));
 }
 
 client::RestartLog& FileSystem::get_restart_log() const { return components_->sessions.get_restart_log(); }

@@ -56,13 +56,18 @@ std::vector<Address> select_manager_seeds(const std::vector<Address>& seeds, Clu
 }  // namespace
 
 ClusterClient::ClusterClient(RpcEndpoint& endpoint, std::vector<Address> seeds, MapSource map_source,
-                             GroupId initial_group_count)
+                             GroupId initial_group_count, const std::optional<proto::MapDelta>& initial_map)
     : endpoint_(endpoint),
       seeds_(std::move(seeds)),
       map_source_(map_source),
       initial_group_count_(initial_group_count),
       locator_(endpoint, map_, select_manager_seeds(seeds_, map_source)) {
   DCFS_CHECK(initial_group_count == 0 || map_source == MapSource::kAnyServer);
+  if (initial_map) {
+    map_.apply(*initial_map);
+    latest_epoch_ = map_.get_epoch();
+    create_group_loader(seeds_.front());
+  }
   scope_.spawn(follow_map());
 }
 
@@ -289,10 +294,14 @@ Task<Status> ClusterClient::update_map(std::optional<Address> server, Duration w
   } while (epoch < latest_epoch_);
   if (pages_.empty()) co_return Status();
   for (const proto::MapDelta& page : std::exchange(pages_, {})) map_.apply(page);
-  if (!group_loader_ && server && map_.get_groups().get_omission_epoch() != 0)
-    group_loader_ = std::make_unique<GroupLoader>(endpoint_, map_, *server, [this] { return choose_map_server(); });
+  if (server) create_group_loader(*server);
   map_changed_.notify_all();
   co_return Status();
+}
+
+void ClusterClient::create_group_loader(const Address& server) {
+  if (!group_loader_ && map_.get_groups().get_omission_epoch() != 0)
+    group_loader_ = std::make_unique<GroupLoader>(endpoint_, map_, server, [this] { return choose_map_server(); });
 }
 
 Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Address>& server, uint64_t since_epoch,

@@ -31,8 +31,9 @@ class ClusterClient {
 
   // `seeds` are control addresses of any servers. There is at least one. Unless `initial_group_count` is 0, the map may
   // start with only about that many groups, and load_groups() adds the others. That needs MapSource::kAnyServer.
+  // An `initial_map` is a delta since epoch 0 that an earlier client of this cluster has made of its map.
   ClusterClient(RpcEndpoint& endpoint, std::vector<Address> seeds, MapSource map_source,
-                GroupId initial_group_count = 0);
+                GroupId initial_group_count = 0, const std::optional<proto::MapDelta>& initial_map = std::nullopt);
   // Creates a replica, whose map follows that of `primary`, a client on another thread that must outlive it.
   ClusterClient(RpcEndpoint& endpoint, ClusterClient& primary);
   ~ClusterClient();
@@ -142,6 +143,8 @@ class ClusterClient {
   // Waits beyond `timeout` for as long as bytes keep arriving from `server`.
   Task<Result<proto::WatchMap::Response>> call_map_server(Address server, proto::WatchMap::Request request,
                                                           Duration timeout);
+  // Call it after each change of the map. `server` is asked first for the omitted groups.
+  void create_group_loader(const Address& server);
   Address choose_map_server();
   void update_relay(const Address& map_server);
 

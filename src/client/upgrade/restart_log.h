@@ -31,6 +31,7 @@ enum class RestartRecord : uint8_t {
   kResizingThread,     // The inode.
   kProtectedEntries,   // None.
   kAppendFlag,         // The handle.
+  kClusterMap,         // None.
 };
 
 struct RestartKey {

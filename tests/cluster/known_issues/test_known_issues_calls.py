@@ -11,8 +11,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-from harness import DCFS, MIB, Cluster, run_dcfs, wait_until
+from harness import DCFS, MIB, Cluster, run_dcfs
 from io_uring import Ring
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import (
@@ -31,7 +30,7 @@ from test_concurrent_renames import CLIENT_COUNT, ROUND_COUNT, race_renames
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import repeat_for
 from test_mount_privileges import NEW_PID_NAMESPACE
-from test_mount_restart import crash_and_restart, kill_mount, read_mount_log
+from test_mount_restart import crash_and_restart
 from test_split_calls import FILE_SIZE, copy_with_sendfile
 
 pytestmark = requires_root
@@ -138,22 +137,6 @@ def test_a_killed_writer_behind_another_exits_in_an_outage(cluster):
             writer.join()
     with expect_known_failure():
         assert has_exited
-
-
-@mark_known_issue("the successor of a crash gives up after io_timeout")
-def test_a_mount_that_crashes_in_a_long_outage_outlasts_it(prepare_cluster, monkeypatch):
-    monkeypatch.setattr(Cluster, "restarts_mounts", True)
-    cluster = prepare_cluster()
-    cluster.create(servers=5, drive_size="64MiB")
-    mount = cluster.mount()
-    cluster.kill_servers(*range(5))
-    kill_mount(mount)
-    with pytest.raises(OSError):
-        os.listdir(mount)
-    wait_until(lambda: "cannot restart" in read_mount_log(mount))
-    cluster.run_cluster_command("up")
-    with expect_known_failure(errno.ENOTCONN):
-        assert os.listdir(mount) == []
 
 
 @mark_known_issue("a restart keeps only the positions of a stream's last reply")

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, Cluster, run_command, run_dcfs, wait_until
-from system_calls import open_descriptor, requires_root
+from system_calls import expect_errno, open_descriptor, requires_root
 from test_credentials import mount_as_team
 from test_mount_restart import crash_and_restart, kill_mount, read_mount_log
 from test_mount_upgrade import is_locked, upgrade_mount
@@ -103,6 +103,22 @@ def test_a_crashed_mount_with_a_revoked_credential_ends(cluster):
     with pytest.raises(OSError) as raised:
         run_with_timeout(mount, lambda: wait_until(lambda: not (mount / "own").stat()))
     assert raised.value.errno in (errno.ENOTCONN, errno.ECONNABORTED, errno.EACCES)
+
+
+def test_a_mount_that_crashes_in_a_long_outage_outlasts_it(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    mount = cluster.mount()
+    (mount / "file").write_bytes(b"old")
+    with open_descriptor(mount / "file", os.O_RDWR) as descriptor:
+        cluster.kill_servers(*range(5))
+        kill_mount(mount)
+        with expect_errno(errno.EIO):
+            os.listdir(mount)
+        cluster.run_cluster_command("up")
+        assert os.listdir(mount) == ["file"]
+        os.pwrite(descriptor, b"new", 3)
+    assert (cluster.mount() / "file").read_bytes() == b"oldnew"
 
 
 @requires_root
