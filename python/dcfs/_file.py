@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import collections
 import io
 import multiprocessing
 import operator
@@ -38,6 +39,13 @@ def _is_worker() -> bool:
     return process.daemon or multiprocessing.parent_process() is not None or hasattr(process, "_inheriting")
 
 
+class _WriterName(collections.UserString):
+    """Acts like a str, but is none: pandas replaces a BufferedWriter whose name is a str by that path on the host."""
+
+    def __fspath__(self) -> str:
+        return self.data
+
+
 class File(io.RawIOBase):
     """An unbuffered binary file. Reads are short only at the end of the file, and writes never. Thread-safe.
 
@@ -48,7 +56,7 @@ class File(io.RawIOBase):
     def __init__(self, connection: Connection, path: str | bytes, flags: int, mode: int) -> None:
         self._is_readable = flags & os.O_ACCMODE != os.O_WRONLY
         self._is_writable = flags & os.O_ACCMODE != os.O_RDONLY
-        self.name = os.fsdecode(path)
+        self.name = os.fsdecode(path) if self._is_readable else _WriterName(os.fsdecode(path))
         self.mode = _format_mode(flags)
         try:
             self._native = connection.get_client().open(os.fsencode(path), flags, mode, connection.get_client)
@@ -56,7 +64,7 @@ class File(io.RawIOBase):
             error.filename = path
             raise
         if self._is_writable:
-            self._native.syncs_on_flush = _is_worker()
+            self._native.syncs_on_flush = self._native.syncs_buffer_writes = _is_worker()
             flush_at_exit(self)
 
     # These must run no bytecode. An exception from a signal handler would make the buffered file repeat a write that
@@ -140,6 +148,7 @@ def _parse_mode(mode: str) -> int:
 def _add_buffer(raw: File, size: int) -> Any:
     if not raw.writable():
         return io.BufferedReader(raw, size)
+    raw._native.syncs_buffer_writes = False
     if raw.readable():
         return (_SyncingRandom if raw._native.syncs_on_flush else io.BufferedRandom)(raw, size)
     return (_SyncingWriter if raw._native.syncs_on_flush else io.BufferedWriter)(raw, size)

@@ -3,27 +3,41 @@
 import contextlib
 import gc
 import io
+import sys
 from collections.abc import Collection
 from typing import Any
 
-# Of CompressedWriter, TextIOWrapper, the buffered files, GzipFile, and BZ2File and LZMAFile.
-_INNER_FILE_ATTRIBUTES = ("_file", "buffer", "raw", "fileobj", "_fp")
+# Of CompressedWriter, TextIOWrapper, the buffered files, GzipFile and tar archives, BZ2File and LZMAFile, a member of a
+# ZipFile, and ZipFile.
+_INNER_FILE_ATTRIBUTES = ("_file", "buffer", "raw", "fileobj", "_fp", "_zipfile", "fp")
+# The modules and names of the wrappers that are not derived from IOBase.
+_OTHER_WRAPPER_TYPES = (("zipfile", "ZipFile"), ("tarfile", "TarFile"), ("tarfile", "_Stream"))
 _NATIVE_FILE_BASE: Any = io.IOBase.__base__  # A subclass check against it runs no Python code.
 
 
-def _get_inner_file(file: Any) -> Any:
+def _find_types(*names: tuple[str, str]) -> tuple[type, ...]:
+    """Imports nothing: a module that is not loaded has no instances."""
+    candidates = (getattr(sys.modules.get(module), name, None) for module, name in names)
+    return tuple(candidate for candidate in candidates if isinstance(candidate, type))
+
+
+def _get_inner_file(file: Any, file_types: tuple[type, ...]) -> Any:
+    with contextlib.suppress(Exception):
+        if not issubclass(type(file), file_types):
+            # An OpenFile of fsspec. Only it can tell the file of a compressor such as that of the package zstandard.
+            return file.fobjects[0] if file.compression is not None else None
     for name in _INNER_FILE_ATTRIBUTES:
         with contextlib.suppress(Exception):  # `file` may be any library's, and detached.
-            if isinstance(inner_file := getattr(file, name), _NATIVE_FILE_BASE):
+            if isinstance(inner_file := getattr(file, name), file_types):
                 return inner_file
     return None
 
 
-def _list_layer_ids(file: Any) -> list[int]:
+def _list_layer_ids(file: Any, file_types: tuple[type, ...]) -> list[int]:
     layers = {}
     while file is not None and id(file) not in layers:
         layers[id(file)] = file
-        file = _get_inner_file(file)
+        file = _get_inner_file(file, file_types)
     return list(layers)
 
 
@@ -33,8 +47,10 @@ def list_with_wrappers(files: Collection[Any]) -> list[Any]:
         return []
     gc.unfreeze()  # get_objects() omits frozen objects. Freezing again would also keep all current garbage for good.
     file_ids = set(map(id, files))
-    candidates = {id(item): item for item in (*files, *gc.get_objects()) if issubclass(type(item), _NATIVE_FILE_BASE)}
-    layer_ids = {key: _list_layer_ids(candidate) for key, candidate in candidates.items()}
+    file_types = (_NATIVE_FILE_BASE, *_find_types(*_OTHER_WRAPPER_TYPES))
+    wrapper_types = (*file_types, *_find_types(("fsspec.core", "OpenFile")))
+    candidates = {id(item): item for item in (*files, *gc.get_objects()) if issubclass(type(item), wrapper_types)}
+    layer_ids = {key: _list_layer_ids(candidate, file_types) for key, candidate in candidates.items()}
     keys = [key for key in candidates if not file_ids.isdisjoint(layer_ids[key])]
     return [candidates[key] for key in sorted(keys, key=lambda key: -len(layer_ids[key]))]
 

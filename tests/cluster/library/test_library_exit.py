@@ -2,8 +2,11 @@
 
 import bz2
 import gzip
+import io
 import lzma
 import signal
+import tarfile
+import zipfile
 
 import pytest
 from harness import DCFS, MIB, import_package, run_command
@@ -212,23 +215,51 @@ if __name__ == "__main__":
     assert [read_file(client, path) for path in ("/changed", "/late")] == [b"contents"] * 2
 
 
+def read_zip_member(data):
+    with zipfile.ZipFile(io.BytesIO(data)) as archive:
+        return archive.read(*archive.namelist())
+
+
+def read_tar_member(data):
+    with tarfile.open(fileobj=io.BytesIO(gzip.decompress(data))) as archive:
+        return archive.extractfile("member").read()
+
+
 @pytest.mark.parametrize("ending", ["worker", "handler"])
 def test_exit_completes_text_files_and_compressors_of_any_origin(cluster, client, ending):
     source = """
 import atexit, multiprocessing, sys, threading
 files = []
 
+class OpaqueCompressor:
+    "Like that of the package zstandard, it is no IOBase, and has no attribute for its file."
+    closed = False
+    def __init__(self, file, mode):
+        parts = []
+        self.write, self.close = parts.append, lambda: (file.write(b"".join(parts)), parts.clear())
+        self.readable = self.seekable = self.flush = lambda: False
+        self.writable = lambda: True
+
 def write_files():
-    import dcfs.fsspec, fsspec, gzip, io, os
+    import dcfs.fsspec, fsspec, gzip, io, os, tarfile, zipfile
     file_system = fsspec.filesystem("dcfs")
     openers = [fsspec.open("dcfs:///text", "w"), fsspec.open("dcfs:///text.xz", "wt", compression="xz")]
+    fsspec.compression.register_compression("opaque", OpaqueCompressor, [])
+    openers += [fsspec.open(f"dcfs:///text.{name}", "wt", compression=name) for name in ("zip", "opaque")]
     files.extend(opener.open() for opener in openers)
+    archives = [zipfile.ZipFile(file_system.client.open(path, "wb"), "w") for path in ("/closed.zip", "/open.zip")]
+    archives[0].writestr("member", "contents")
+    files.append(io.TextIOWrapper(archives[1].open("member", "w")))
+    archives.append(tarfile.open(fileobj=file_system.client.open("/stream.tar.gz", "wb"), mode="w|gz"))
+    member = tarfile.TarInfo("member")
+    member.size = len("contents")
+    archives[2].addfile(member, io.BytesIO(b"contents"))
     files.append(file_system.open("/text.bz2", "w", compression="bz2"))
     files.append(gzip.open(file_system.client.open("/text.gz", "wb"), "wt"))
     files.append(io.TextIOWrapper(io.BufferedWriter(file_system.client.open_raw("/raw", os.O_CREAT | os.O_WRONLY))))
     for file in files:
         file.write("contents")
-    files.append(openers)
+    files.extend([openers, archives])
 
 if sys.argv[1] == "worker":
     worker = multiprocessing.get_context("fork").Process(target=write_files)
@@ -246,6 +277,9 @@ else:
         "/text.xz": lzma.decompress,
         "/text.bz2": bz2.decompress,
         "/text.gz": gzip.decompress,
+        "/text.opaque": bytes,
+        **dict.fromkeys(["/text.zip", "/closed.zip", "/open.zip"], read_zip_member),
+        "/stream.tar.gz": read_tar_member,
     }
     contents = {path: decode(read_file(client, path)) for path, decode in decoders.items()}
     assert contents == dict.fromkeys(decoders, b"contents"), result.stderr
@@ -319,6 +353,21 @@ if __name__ == "__main__":
 """
     run_python(cluster, source, start_method)
     assert read_file(client, "/log") == b"pool"
+
+
+def test_flush_commits_the_own_buffer_of_a_worker_that_is_terminated(cluster, client):
+    source = """
+import dcfs, io, multiprocessing, os, signal
+
+def run_worker():
+    log = io.TextIOWrapper(io.BufferedWriter(dcfs.Client().open_raw("/log", os.O_WRONLY | os.O_CREAT, 0o600)))
+    print("record", end="", file=log, flush=True)
+    signal.raise_signal(signal.SIGTERM)
+
+multiprocessing.get_context("fork").Process(target=run_worker).start()
+"""
+    run_python(cluster, source)
+    assert read_file(client, "/log") == b"record"
 
 
 def test_the_standard_error_file_of_a_worker_gets_the_cause_of_its_exit(cluster):

@@ -3,6 +3,7 @@
 import concurrent.futures
 import gc
 import gzip
+import io
 import os
 import re
 import sys
@@ -68,6 +69,17 @@ def test_open_agrees_with_the_built_in(client, tmp_path):
     with client.open("/file", "wb") as file, gzip.GzipFile(fileobj=file) as archive:
         archive.write(b"data")
     assert gzip.decompress(read_file(client, "/file")) == b"data"
+
+
+def test_the_name_of_a_buffered_writer_is_no_local_path(client):
+    """pandas' to_parquet() ignores a BufferedWriter whose name is a str or bytes, and opens that path on the host."""
+    with (
+        client.open("/file.parquet", "wb") as file,
+        io.BufferedWriter(client.open_raw("/raw", APPEND_FLAGS)) as own_buffer,
+    ):
+        assert not any(isinstance(writer.name, str | bytes) for writer in (file, own_buffer))
+        assert (str(file.name), os.path.basename(file.name)) == ("/file.parquet", "file.parquet")
+        assert file.name.endswith(".parquet") and client.exists(file.name)
 
 
 def test_calls_agree_with_os(client, tmp_path):
