@@ -10,7 +10,7 @@ These are arguments from reading, by developers (models), unless a row names a p
 | L48 | No process is left to fail a write-back. | A prototype had a third process with a dirty page. All three `syncfs` calls then failed, although it was killed too. But after one write-back only one failed, and its mapping made `umount` give `EBUSY`. So each write would wait for that process. An unanswered write-back might serve before Linux 6.16, but blocks `sync` on later kernels, the only ones at hand. |
 | L43 | No request shows a mount point. `FUSE_NOTIFY_DELETE` reports one only after it has unmounted it. | A node that `FUSE_NOTIFY_PRUNE` leaves could count as one, but so would each working directory, whose old name would then give `EINTR`. [Two other fixes](bugs/rename-unmounts-hidden-file-system.md) were measured. |
 | L107 | `sendfile` reads again after a short part, and `copy_file_range` cuts its length before its first request. Local file systems have both races. | The second read of a `sendfile` looks like that of its next call, for which an old block would be stale. |
-| U16 | The successor of a crash cannot fail a call without reading the kernel's queue, which also has the write-backs of stores. | Waiting without a timeout leaves calls that no signal ends. `-o io_timeout=unlimited` chooses that. |
+| U16 | A paused process answers no `SYNCFS`, and a systemd service ends all its processes with the main one. | None was tried. |
 | U21 | The request that the crashed process has sent may have been executed, and its outcome ends with the next request of its session. | Logging each name of a stream would take its memory twice. |
 | O3 | Chunks of names have a fixed count, so one new name changes all later chunks. | Boundaries from a hash of the name need a new version of the upgrade's state, and do not bound one large stream. |
 | L11 | `FIONREAD` sends no request. | None. |
