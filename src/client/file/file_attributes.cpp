@@ -92,7 +92,7 @@ void overlay_buffered_changes(OpenFile& file, proto::Attributes& attributes) {
                                      file.get_possibly_dirty_pages().get_byte_count() +
                                      (file.range_locks.contains(is_write_lock) ? kBlockSize : 0);
   attributes.set_allocated_bytes(std::min(attributes.allocated_bytes() + uncommitted_bytes, attributes.size()));
-  file.pipeline.overlay_attributes(attributes);
+  file.pipeline.overlay_attributes(attributes, file.range_locks.contains(&LockedRange::has_pending_data));
 }
 
 }  // namespace dcfs::client

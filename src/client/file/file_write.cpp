@@ -212,12 +212,14 @@ Task<Status> FileWrite::prepare_range(Range range) {
   }
 }
 
-void FileWrite::insert(uint64_t offset, const Buffer& data) {
+void FileWrite::record_write_time() { file_.pipeline.record_write_time(); }
+
+void FileWrite::insert(uint64_t offset, const Buffer& data, bool keeps_write_time) {
   if (data.empty()) return;
   DCFS_CHECK(range_lock_.is_active());
   WriteReservation reservation;
   reservation_.transfer(reservation, data.size());
-  file_.pipeline.insert(offset, data, std::move(reservation));
+  file_.pipeline.insert(offset, data, std::move(reservation), keeps_write_time);
   range_lock_.has_partial_block = (offset + data.size()) % kBlockSize != 0;
   unpaced_bytes_ += data.size();
   record_written_end(offset + data.size());

@@ -37,7 +37,9 @@ class FileWrite {
   Task<Result<uint64_t>> acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options,
                                        bool may_keep_range_lock);
   // Buffers `data`, which is reserved and in the held range.
-  void insert(uint64_t offset, const Buffer& data);
+  void insert(uint64_t offset, const Buffer& data, bool keeps_write_time = false);
+  // For bytes that are acknowledged now, and inserted later with `keeps_write_time`.
+  void record_write_time();
   // Narrows the range lock to begin at the block of `end`, and counts the bytes before `end` in the file's size. If
   // `has_pending_data`, a revocation of the lease counts as a loss.
   void keep_range_lock(uint64_t end, bool has_pending_data, bool is_call_unfinished);

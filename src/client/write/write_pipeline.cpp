@@ -49,10 +49,10 @@ WritePipeline::WritePipeline(WriteContext context, InodeId inode, LossHandler ha
 
 WritePipeline::~WritePipeline() { unregister_buffer(); }
 
-void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation reservation) {
+void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation reservation, bool keeps_write_time) {
   DCFS_CHECK(!is_releasing());
   if (data.empty()) return;
-  record_write_time();
+  if (!keeps_write_time) record_write_time();
   const bool replaces_writes = buffer_.get_fragments().overlaps({offset, offset + data.size()});
   buffer_.insert(offset, data, std::move(reservation));
   on_change_();
@@ -235,8 +235,8 @@ uint64_t WritePipeline::get_buffered_byte_count() const {
   return byte_count;
 }
 
-void WritePipeline::overlay_attributes(proto::Attributes& attributes) const {
-  if (!is_empty()) apply_write_times(modification_time_ns_, change_time_ns_, attributes);
+void WritePipeline::overlay_attributes(proto::Attributes& attributes, bool has_held_bytes) const {
+  if (has_held_bytes || !is_empty()) apply_write_times(modification_time_ns_, change_time_ns_, attributes);
 }
 
 void WritePipeline::observe_attributes(const proto::Attributes& attributes) {

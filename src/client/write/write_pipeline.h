@@ -41,7 +41,10 @@ class WritePipeline {
   WritePipeline(WriteContext context, InodeId inode, LossHandler handle_loss, std::function<void()> on_change);
   ~WritePipeline();
 
-  void insert(uint64_t offset, const Buffer& data, WriteReservation reservation);
+  // Makes now the time of the latest write.
+  void record_write_time();
+  // With `keeps_write_time`, `data` gets the time of the latest write instead.
+  void insert(uint64_t offset, const Buffer& data, WriteReservation reservation, bool keeps_write_time = false);
   // Delays the acknowledgement of a write of `bytes` while too much is buffered.
   Task<> pace_writer(uint64_t bytes);
   // Stores `data`, for which `reservation` was made, at the pace of the drives. It needs no lease, and changes no file.
@@ -78,8 +81,8 @@ class WritePipeline {
   // The end of the uncommitted data, or 0.
   uint64_t get_buffered_end() const;
   uint64_t get_buffered_byte_count() const;
-  // Applies the times of the uncommitted writes.
-  void overlay_attributes(proto::Attributes& attributes) const;
+  // Applies the times of the uncommitted writes. `has_held_bytes` tells that one of them is not inserted yet.
+  void overlay_attributes(proto::Attributes& attributes, bool has_held_bytes) const;
 
   // The size in the newest attributes from a commit or from observe_attributes().
   uint64_t get_committed_size() const { return committed_size_; }
@@ -105,7 +108,6 @@ class WritePipeline {
 
   using StoreResult = Result<std::vector<StripeWriter::StoredStripe>>;
 
-  void record_write_time();
   Batch& add_batch(FragmentMap fragments);
   Task<StoreResult> store_data(BufferChain data);
   void start_store(Batch& batch);

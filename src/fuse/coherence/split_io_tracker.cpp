@@ -61,7 +61,7 @@ struct SplitIoTracker::Split {
 SplitIoTracker::Split::~Split() {
   if (!write) return;
   if (has_unannounced_size) write->start_announcement();
-  if (range_lock.is_active()) write->insert(offset - data.size(), data);
+  if (range_lock.is_active()) write->insert(offset - data.size(), data, /*keeps_write_time=*/true);
   range_lock.release();  // `write` may be the last owner of the file.
 }
 
@@ -95,6 +95,7 @@ Task<Result<uint64_t>> SplitIoTracker::Split::write_part(Buffer part, FileWriteO
   const uint64_t length = keeps_last_block ? Range{begin, align_down(offset, kBlockSize)}.get_length() : joined.size();
   write->insert(begin, joined.slice(0, length));
   data = Buffer::copy_from(joined.get_span().subspan(length));
+  if (length == 0 && !data.empty()) write->record_write_time();
   const bool may_end_inside_block = call.may_continue && !call.will_continue && offset % kBlockSize != 0;
   if (write->is_append() ? call.may_continue || !ends_request : may_end_inside_block) {
     write->keep_range_lock(offset, /*has_pending_data=*/call.will_continue || !data.empty(), call.will_continue);
@@ -117,6 +118,7 @@ bool SplitIoTracker::Split::try_extend_locked_block(const Buffer& head) {
     return false;
   }
   data = flatten_chain({data, head});
+  write->record_write_time();
   offset += head.size();
   has_unannounced_size = true;
   return true;

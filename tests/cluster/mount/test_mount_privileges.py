@@ -69,6 +69,42 @@ def test_a_privileged_mount_refuses_changes_from_outside_its_pid_namespace(clust
     assert log.read_text().count("outside the PID namespace") == 1
 
 
+def test_a_truncation_from_outside_the_pid_namespace_succeeds_after_a_failed_write(cluster):
+    cluster.run_client_command("volume create", "small", "--byte-limit", "1MiB")
+    cluster.client_command = [*NEW_PID_NAMESPACE, DCFS]
+    cluster.mount_options.append("unprivileged")
+    mount = cluster.mount()
+    with open(mount / "array", "wb") as file:
+        for length in (6, 3_000_000):  # The second write has a short count, and is continued.
+            file.write(bytes(length))
+            file.flush()
+        file.truncate(2_000_000)
+    for size, expected_errno in ((BLOCK_SIZE, 0), (100 * MIB, errno.EDQUOT)):
+        with open(mount / "small/log", "wb", buffering=0) as file:
+            with expect_errno(errno.EDQUOT):
+                for _ in range(200):
+                    file.write(bytes(MIB // 4))
+                    time.sleep(0.05)
+            assert get_errno(file.truncate, size) == expected_errno
+
+
+@pytest.mark.parametrize("length", [2_000, 60_000])
+def test_the_times_of_a_write_that_ends_inside_a_block_do_not_change_afterwards(mounts, length):
+    def get_times(mount):
+        status = (mount / "file").stat()
+        return status.st_mtime_ns, status.st_ctime_ns
+
+    reader, writer = os.pipe()
+    with open(reader, "rb"), open(writer, "wb", buffering=0) as pipe, open(mounts[0] / "file", "wb") as file:
+        initial_times = get_times(mounts[0])
+        pipe.write(bytes(length))
+        assert os.splice(reader, file.fileno(), length) == length
+        times = get_times(mounts[0])
+        time.sleep(0.5)
+        assert initial_times < times == get_times(mounts[0])
+    assert get_times(mounts[1]) == times
+
+
 def test_concurrent_truncations_from_outside_the_pid_namespace_of_an_unprivileged_mount_succeed(cluster):
     cluster.client_command = [*NEW_PID_NAMESPACE, DCFS]
     cluster.mount_options.append("unprivileged")
