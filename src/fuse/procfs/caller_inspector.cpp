@@ -6,6 +6,8 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <map>
+#include <mutex>
 
 #include "common/files.h"
 #include "common/mount_privileges.h"
@@ -30,6 +32,15 @@ struct MappingQuery {
   std::array<uint64_t, 4> unused_fields{};
 };
 constexpr uint32_t kQueryMappingCommand = _IOWR('f', 17, MappingQuery);
+
+// Returns the id of a thread in its own PID namespace, which is the last one of the field NSpid, or 0 on failure.
+uint64_t read_innermost_id(const std::filesystem::path& thread_directory) {
+  std::ifstream status(thread_directory / "status");
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("NSpid:")) return std::strtoull(line.c_str() + line.rfind('\t') + 1, nullptr, 10);
+  }
+  return 0;
+}
 
 class ProcInspector : public CallerInspector {
  public:
@@ -94,11 +105,29 @@ class ProcInspector : public CallerInspector {
 
  private:
   // In the /proc of another PID namespace, `thread_id` would name an unrelated thread. No thread has the id 0.
-  std::string make_path(uint64_t thread_id, std::string_view path) const {
+  std::string make_path(uint64_t thread_id, std::string_view path) {
+    // The mount must still see that one of its own threads waits for a request, which in turn waits for that thread.
+    const bool is_scheduler_file = path == "status" || path == "wchan" || path == "schedstat";
+    if (!has_own_proc_ && is_scheduler_file && ::tgkill(::getpid(), static_cast<pid_t>(thread_id), 0) == 0)
+      return find_own_thread(thread_id) / path;
     return fmt::format("/proc/{}/{}", has_own_proc_ ? thread_id : 0, path);
   }
 
+  // Returns the directory of a thread of this process in the /proc of an ancestor namespace.
+  std::filesystem::path find_own_thread(uint64_t thread_id) {
+    const std::scoped_lock lock(mutex_);
+    const auto known = own_threads_.find(thread_id);
+    if (known != own_threads_.end() && read_innermost_id(known->second) == thread_id) return known->second;
+    own_threads_.clear();
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry("/proc/self/task", error), end; entry != end; entry.increment(error))
+      own_threads_[read_innermost_id(entry->path())] = entry->path();
+    return own_threads_.contains(thread_id) ? own_threads_.at(thread_id) : "/proc/0";
+  }
+
   const bool has_own_proc_ = has_proc_of_own_pid_namespace();
+  std::mutex mutex_;
+  std::map<uint64_t, std::filesystem::path> own_threads_;
 };
 
 CallerInspector* installed_inspector = nullptr;

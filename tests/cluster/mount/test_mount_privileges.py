@@ -8,7 +8,7 @@ import os
 import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -67,6 +67,23 @@ def test_a_privileged_mount_refuses_changes_from_outside_its_pid_namespace(clust
         assert path.read_text() == "new"
         container.communicate("\n")
     assert log.read_text().count("outside the PID namespace") == 1
+
+
+def test_sendfile_of_new_bytes_returns_on_a_mount_with_the_proc_of_another_namespace(cluster):
+    cluster.client_command = [*NEW_PID_NAMESPACE, DCFS]
+    cluster.mount_options.append("unprivileged")
+    mount = cluster.mount()
+    with (
+        open_descriptor(mount / "file", os.O_RDWR | os.O_CREAT) as descriptor,
+        open(os.memfd_create("copy"), "rb") as copy,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        os.write(descriptor, b"hello")
+        call = pool.submit(os.sendfile, copy.fileno(), descriptor, 0, 5)
+        if not wait([call], timeout=20).done:
+            run_command("umount", "--force", "--lazy", mount, check=False)
+        assert call.result() == 5
+        assert os.pread(copy.fileno(), 10, 0) == b"hello"
 
 
 def test_a_truncation_from_outside_the_pid_namespace_succeeds_after_a_failed_write(cluster):
