@@ -32,6 +32,7 @@ enum class RestartRecord : uint8_t {
   kProtectedEntries,   // None.
   kAppendFlag,         // The handle.
   kClusterMap,         // None.
+  kListingDigest,      // The handle.
 };
 
 struct RestartKey {

@@ -16,6 +16,7 @@ constexpr size_t kMaxUnseenNameCount = 65536;
 constexpr size_t kMaxRecentReplyCount = 16;
 
 client::RestartKey make_handle_key(uint64_t handle) { return {client::RestartRecord::kDirectoryHandle, {handle}}; }
+client::RestartKey make_digest_key(uint64_t handle) { return {client::RestartRecord::kListingDigest, {handle}}; }
 
 }  // namespace
 
@@ -36,7 +37,16 @@ Task<Status> DirectoryOperations::open(Request& request, NodeId node, fuse_file_
 Task<Status> DirectoryOperations::read(Request& request, NodeId node, size_t capacity, off_t offset,
                                        fuse_file_info file) {
   const std::shared_ptr<Listing> listing = listings_.at(file.fh);
-  DCFS_CO_ASSIGN_OR_RETURN(const size_t first_index, co_await seek(*listing, state_.nodes.get_inode(node), offset));
+  const InodeId inode = state_.nodes.get_inode(node);
+  if (offset != 0 && listing->positions.has_lost_names() && !listing->positions.find_name(offset))
+    DCFS_CO_RETURN_IF_ERROR(co_await restore_positions(*listing, file.fh, inode, offset));
+  DCFS_CO_ASSIGN_OR_RETURN(const size_t first_index, co_await seek(*listing, inode, offset));
+  // After a crash, the record keeps describing the positions from before it.
+  if (!listing->positions.has_lost_names()) {
+    const NameDigest digest = listing->positions.update_digest();
+    if (std::exchange(listing->logged_name_count, digest.name_count) != digest.name_count)
+      file_system_.get_restart_log().put(make_digest_key(file.fh), digest.name_count, digest.hash);
+  }
   std::string reply(capacity, '\0');
   size_t size = 0;
   // The next request starts at one of these positions, unless the application seeks.
@@ -94,6 +104,27 @@ Task<Result<size_t>> DirectoryOperations::seek(Listing& listing, InodeId inode, 
   co_return 0;
 }
 
+Task<Status> DirectoryOperations::restore_positions(Listing& listing, uint64_t handle, InodeId inode,
+                                                    uint64_t position) {
+  NameDigest expected;
+  for (const auto& record : file_system_.get_restart_log().list_entries(client::RestartRecord::kListingDigest)) {
+    if (record.ids[0] == handle) record.decode(expected.name_count, expected.hash);
+  }
+  if (position >= DirectoryPositions::kFirstPosition + expected.name_count) co_return {};
+  NameDigest actual;
+  std::vector<std::string> names;
+  for (bool is_last = false; !is_last && names.size() < expected.name_count;) {
+    DCFS_CO_ASSIGN_OR_RETURN(const DirectoryPage page,
+                             co_await file_system_.read_directory(inode, names.empty() ? "" : names.back()));
+    for (const proto::ReadDirectory::Entry& entry : page.entries) {
+      if (names.size() < expected.name_count) actual.add_name(names.emplace_back(entry.name()));
+    }
+    is_last = page.is_last;
+  }
+  if (actual == expected) listing.positions.restore_first_names(std::move(names));
+  co_return {};
+}
+
 Task<Status> DirectoryOperations::load_page(Listing& listing, InodeId inode, uint64_t position) {
   std::vector<Entry> page;
   if (position == 0) page.push_back({1, inode, S_IFDIR});
@@ -125,6 +156,7 @@ Task<Status> DirectoryOperations::sync(Request&, NodeId, int, fuse_file_info) { 
 
 Task<Status> DirectoryOperations::release(Request&, NodeId node, fuse_file_info file) {
   if (listings_.erase(file.fh) > 0) state_.nodes.remove_handle(node);  // A restart can repeat the request.
+  file_system_.get_restart_log().erase(make_digest_key(file.fh));
   file_system_.get_restart_log().erase(make_handle_key(file.fh));
   co_return {};
 }

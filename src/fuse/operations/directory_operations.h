@@ -33,6 +33,7 @@ class DirectoryOperations {
     bool is_last_page = false;
     // Since the last read from the start, unless the stream has jumped since.
     std::optional<size_t> loaded_entry_count;
+    uint64_t logged_name_count = 0;  // Of the digest in the restart log.
   };
 
   struct Reply {
@@ -46,6 +47,9 @@ class DirectoryOperations {
   void update_restart_record(Reply reply);
   // Returns the index in the page of the entry that follows `position`. It is the page's size only at the end.
   Task<Result<size_t>> seek(Listing& listing, InodeId inode, uint64_t position);
+  // Reads the names again that the stream `handle` had listed before a crash, if they include that of `position`. It
+  // restores their positions only if the directory still starts with exactly those.
+  Task<Status> restore_positions(Listing& listing, uint64_t handle, InodeId inode, uint64_t position);
   // Replaces the page with the entries after `position`, which is 0 or has a name.
   Task<Status> load_page(Listing& listing, InodeId inode, uint64_t position);
 

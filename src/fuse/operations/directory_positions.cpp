@@ -4,7 +4,19 @@
 #include <ranges>
 #include <utility>
 
+#include "common/hash.h"
+
 namespace dcfs::fuse {
+
+void NameDigest::add_name(std::string_view name) {
+  ++name_count;
+  hash = mix_bits(hash ^ name.size());
+  for (size_t offset = 0; offset < name.size(); offset += sizeof(hash)) {
+    uint64_t word = 0;
+    name.copy(reinterpret_cast<char*>(&word), sizeof(word), offset);
+    hash = mix_bits(hash ^ word);
+  }
+}
 
 uint64_t DirectoryPositions::add_name(std::string_view name, NameChunkPool& pool) {
   const auto indexes = std::views::iota(size_t{0}, get_ordered_count());
@@ -42,6 +54,17 @@ std::optional<std::string_view> DirectoryPositions::find_name(uint64_t position)
 void DirectoryPositions::recover(uint64_t issued_count, std::map<uint64_t, std::string> names) {
   skipped_count_ = issued_count;
   recovered_names_ = std::move(names);
+}
+
+NameDigest DirectoryPositions::update_digest() {
+  while (digest_.name_count < get_ordered_count()) digest_.add_name(get_ordered_name(digest_.name_count));
+  return digest_;
+}
+
+void DirectoryPositions::restore_first_names(std::vector<std::string> names) {
+  // The digest can be of a later reply than `skipped_count_`, which the crash has prevented.
+  for (size_t index = 0; index < std::min<size_t>(names.size(), skipped_count_); ++index)
+    recovered_names_.try_emplace(kFirstPosition + index, std::move(names[index]));
 }
 
 std::string_view DirectoryPositions::get_ordered_name(size_t index) const {

@@ -11,6 +11,15 @@
 
 namespace dcfs::fuse {
 
+// Identifies a sequence of names.
+struct NameDigest {
+  void add_name(std::string_view name);
+  bool operator==(const NameDigest&) const = default;
+
+  uint64_t name_count = 0;
+  uint64_t hash = 0;
+};
+
 // The positions of one directory stream. Each stands for a name, so it stays valid whatever else is added or removed.
 //
 // Names that arrive in ascending order get consecutive positions. Streams of an unchanged directory therefore agree.
@@ -30,6 +39,10 @@ class DirectoryPositions {
   void recover(uint64_t issued_count, std::map<uint64_t, std::string> names);
   uint64_t get_issued_count() const { return skipped_count_ + get_count(); }
   bool has_lost_names() const { return skipped_count_ > 0; }
+  // Returns the digest of the names with consecutive positions.
+  NameDigest update_digest();
+  // Gives the first positions the `names` that they had before a crash.
+  void restore_first_names(std::vector<std::string> names);
 
  private:
   friend class StateSerializer;
@@ -42,6 +55,7 @@ class DirectoryPositions {
 
   std::vector<std::shared_ptr<const NameChunk>> full_chunks_;
   NameChunk last_chunk_;
+  NameDigest digest_;
   uint64_t skipped_count_ = 0;  // At the start of both ranges of positions.
   std::map<uint64_t, std::string> recovered_names_;
   // The names that were new when a greater one already had its position.

@@ -1,7 +1,6 @@
 """Open bugs of copies, of callers that a mount cannot inspect, and of calls during its restart or an outage."""
 
 import contextlib
-import ctypes
 import errno
 import functools
 import multiprocessing
@@ -18,7 +17,6 @@ from system_calls import (
     BLOCK_SIZE,
     FALLOC_FL_KEEP_SIZE,
     FALLOC_FL_PUNCH_HOLE,
-    LIBC,
     allocate_range,
     open_descriptor,
     rename_with_flags,
@@ -30,7 +28,7 @@ from test_concurrent_renames import CLIENT_COUNT, ROUND_COUNT, race_renames
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import repeat_for
 from test_mount_privileges import NEW_PID_NAMESPACE
-from test_mount_restart import crash_and_restart
+from test_mount_restart import list_and_crash, read_entries
 from test_split_calls import FILE_SIZE, copy_with_sendfile
 
 pytestmark = requires_root
@@ -139,25 +137,15 @@ def test_a_killed_writer_behind_another_exits_in_an_outage(cluster):
         assert has_exited
 
 
-@mark_known_issue("a restart keeps only the positions of a stream's last reply")
-def test_a_position_in_a_directory_outlasts_a_restart(cluster, monkeypatch):
+@mark_known_issue("a restart keeps only a digest of a stream's earlier names")
+def test_a_position_in_a_changed_directory_outlasts_a_restart(cluster, monkeypatch):
     monkeypatch.setattr(Cluster, "restarts_mounts", True)
     mount = cluster.mount()
-    for index in range(40):
-        os.mknod(mount / f"{index:0250}")
-    buffer = ctypes.create_string_buffer(1024)
-
-    def read_entries(directory):
-        if LIBC.getdents64(directory, buffer, len(buffer)) < 0:
-            raise OSError(ctypes.get_errno(), "getdents64")
-        return os.lseek(directory, 0, os.SEEK_CUR)
-
-    with open_descriptor(mount, os.O_RDONLY) as directory:
-        positions = [read_entries(directory) for _ in range(12)]
-        crash_and_restart(mount)
-        os.lseek(directory, positions[0], os.SEEK_SET)
+    with list_and_crash(mount) as (directory, replies):
+        (mount / f"{0:0250}").unlink()
+        os.lseek(directory, replies[0][1], os.SEEK_SET)
         with expect_known_failure(errno.EIO):
-            read_entries(directory)
+            assert read_entries(directory)[0] == replies[1][0]
 
 
 @mark_known_issue("an upgrade needs a moment without a notification in progress", is_race=True)

@@ -1,5 +1,7 @@
 """After a crash, the supervisor starts a successor. Readers only wait, and no write is lost without an error."""
 
+import contextlib
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -16,6 +18,7 @@ from harness import MIB, Cluster, kill_processes, make_data, run_command, wait_u
 from system_calls import (
     BLOCK_SIZE,
     HAS_SYNCFS,
+    LIBC,
     expect_errno,
     find_torn_block,
     in_each_kernel_mode,
@@ -354,3 +357,30 @@ def test_a_mount_with_norestart_ends_at_its_crash(cluster):
     with pytest.raises(OSError) as raised:
         os.listdir(mount)
     assert raised.value.errno in (errno.ENOTCONN, errno.ECONNABORTED)
+
+
+def read_entries(directory):
+    """Returns the long names of one small getdents64, and the position after them."""
+    buffer = ctypes.create_string_buffer(1024)
+    if LIBC.getdents64(directory, buffer, len(buffer)) < 0:
+        raise OSError(ctypes.get_errno(), "getdents64")
+    return re.findall(rb"\d{250}", buffer.raw), os.lseek(directory, 0, os.SEEK_CUR)
+
+
+@contextlib.contextmanager
+def list_and_crash(mount):
+    for index in range(40):
+        os.mknod(mount / f"{index:0250}")
+    with open_descriptor(mount, os.O_RDONLY) as directory:
+        replies = [read_entries(directory) for _ in range(12)]
+        crash_and_restart(mount)
+        yield directory, replies
+
+
+def test_a_position_in_a_directory_outlasts_a_restart(cluster):
+    mount = cluster.mount()
+    with list_and_crash(mount) as (directory, replies):
+        for index, replace_program in ((0, upgrade_mount), (5, crash_and_restart), (2, upgrade_mount)):
+            os.lseek(directory, replies[index][1], os.SEEK_SET)
+            assert read_entries(directory)[0] == replies[index + 1][0] != []
+            replace_program(mount)
