@@ -226,7 +226,16 @@ Task<> GenerationService::join_rehearsal(Address source, uint64_t lineage_id) {
 // A server without a lineage may be waiting for the restore of a copy, at an address that the original still calls.
 Task<> GenerationService::learn_from_caller(proto::ListGenerations::Request request) {
   if (!known_servers_.has_lineage_id() && std::ranges::count(seeds_, request.caller_address()) == 0) {
-    if (request.manager_addresses().empty() || std::exchange(is_verifying_caller_, true)) co_return;
+    if (request.manager_addresses().empty()) co_return;
+    // Nothing in its configuration says which cluster is meant.
+    if (seeds_.empty()) {
+      if (!std::exchange(has_logged_unlisted_caller_, true)) {
+        DCFS_LOG_WARNING("ignoring the cluster of {}: to join it, add one of its running servers to `servers`",
+                         request.caller_address());
+      }
+      co_return;
+    }
+    if (std::exchange(is_verifying_caller_, true)) co_return;
     const bool is_registered =
         co_await is_server_registered(cluster_.get_endpoint(), server_, seeds_, request.caller_address());
     is_verifying_caller_ = false;

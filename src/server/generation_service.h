@@ -101,6 +101,7 @@ class GenerationService {
   bool is_store_synchronized_ = true;
   bool has_logged_other_lineage_ = false;
   bool has_logged_rehearsal_ = false;
+  bool has_logged_unlisted_caller_ = false;
   bool is_verifying_caller_ = false;
   RpcService service_;
   TaskScope scope_;
