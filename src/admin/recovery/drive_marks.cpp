@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/lineage.h"
 #include "common/timeouts.h"
 
 namespace dcfs::recovery {
@@ -58,11 +59,17 @@ Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> e
 SurveyedMarks collect_marks(const DriveSurveys& drives, const ClusterMap& map) {
   SurveyedMarks surveyed{.credentials = make_restore_marks(map)};
   uint64_t named_epoch = map.get_epoch();
+  std::set<uint64_t> format_ids;
+  for (const auto& [id, drive] : map.get_drives().get_records()) format_ids.insert(drive.format_id());
   for (const auto& [server, survey] : drives) {
     for (const proto::SurveyDrives::Drive& drive : survey.drives()) {
       const proto::RestoreMarks& marks = drive.restore_marks();
+      if (format_ids.contains(drive.format_id()) ||
+          (drive.lineage_id() != 0 && shares_lineage(map, drive.lineage_id())))
+        surveyed.are_drives_blank = false;
       if (!drive.has_restore_marks() || marks.init_id() != surveyed.credentials.init_id()) continue;
       surveyed.has_marks = true;
+      surveyed.are_drives_blank = false;
       if (marks.credential_epoch() > named_epoch && names_all_revocations(marks, map))
         named_epoch = marks.credential_epoch();
       merge_restore_marks(marks, surveyed.credentials);

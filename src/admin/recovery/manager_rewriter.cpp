@@ -37,7 +37,7 @@ class ManagerRewriter {
     DCFS_ASSIGN_OR_RETURN(const FeatureLevel level, add_settings());
     add_servers(level);
     add_drives();
-    add_credentials();
+    add_credentials(level);
     DCFS_RETURN_IF_ERROR(add_groups());
     const uint64_t epoch = get_delta().groups().rbegin()->epoch();
     get_delta().set_epoch(epoch);
@@ -78,11 +78,12 @@ class ManagerRewriter {
   }
 
   // The source may predate a revocation, and the surveyed drives may have missed that too.
-  void add_credentials() {
+  void add_credentials(FeatureLevel level) {
     const SurveyedMarks surveyed = collect_marks(sources_.drives, sources_.map);
     const proto::RestoreMarks& marks = surveyed.credentials;
     auto records = sources_.map.get_credentials().get_records();
-    if (marks.is_shared_client_revoked()) records[0].set_name(std::string(kSharedClientName));
+    const bool suspends_shared_client = surveyed.are_drives_blank && level.has_feature(features::kTeamCredentials);
+    if (marks.is_shared_client_revoked() || suspends_shared_client) records[0].set_name(std::string(kSharedClientName));
     for (auto& [id, record] : records) {
       const bool is_valid = record.state() != proto::CredentialRecord::REVOKED;
       // An earlier recovery may have suspended it in place of a revocation.
@@ -93,7 +94,7 @@ class ManagerRewriter {
       } else if (is_valid && id != 0 && may_be_unnamed && is_in_revocation_filter(marks, id)) {
         record.set_state(proto::CredentialRecord::SUSPENDED);
         result_.suspect_names.insert(record.name());
-      } else if (id != 0 && record.state() == proto::CredentialRecord::ACTIVE) {
+      } else if ((id != 0 || suspends_shared_client) && record.state() == proto::CredentialRecord::ACTIVE) {
         record.set_state(proto::CredentialRecord::SUSPENDED);
       }
       record.set_epoch(first_epoch_);

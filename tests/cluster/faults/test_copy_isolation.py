@@ -9,8 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import make_data, run_dcfs, wait_until
-from known_issue import expect_known_failure, mark_known_issue
-from test_metadata_recovery import back_up, erase_stores, list_replica_stores, start_servers
+from test_metadata_recovery import back_up, enable_shared_client, erase_stores, list_replica_stores, start_servers
 
 COPY_IDS = range(5)
 # A manager calls each absent server at least every 8 s.
@@ -66,6 +65,7 @@ def copy(prepare_cluster, original):
 def rehearsal(original, copy):
     start_servers(copy, COPY_IDS)
     copy.run_client_command("metadata restore", "--rehearsal", back_up(original))
+    enable_shared_client(copy)
     return copy
 
 
@@ -193,12 +193,11 @@ def test_blank_machines_ignore_a_cluster_with_an_absent_server_at_their_address(
 def test_a_rehearsal_serves_its_clients_although_a_listed_machine_has_missed_the_restore(original, copy):
     start_servers(copy, COPY_IDS[1:])
     copy.run_client_command("metadata restore", "--rehearsal", back_up(original))
-    copy.run_client_command("usage", "/")
+    enable_shared_client(copy)
     start_servers(copy, COPY_IDS[:1])
     copy.wait_for_state(0, "up")
 
 
-@mark_known_issue("a blank machine that lists only an absent server's address looks like its replacement", is_race=True)
 def test_a_blank_machine_that_lists_only_itself_ignores_the_cluster_of_an_absent_server(original, copy):
     original.kill_servers(0)
     original.wait_for_state(0, "down", "out")
@@ -207,17 +206,23 @@ def test_a_blank_machine_that_lists_only_itself_ignores_the_cluster_of_an_absent
     set_seeds(config, [get_address(original, 0)])
     start_servers(copy, [0])
     deadline = time.monotonic() + CONTACT_DURATION
-    with expect_known_failure():
-        while time.monotonic() < deadline:
-            assert get_state(original, 0) != "up"
+    while time.monotonic() < deadline:
+        assert get_state(original, 0) != "up"
+    assert "add one of its running servers" in (copy.directory / "logs/server-0.log").read_text()
+
+    restart_with_seeds(copy, 0, [get_address(original, 1)])
+    original.wait_for_state(0, "up")
 
 
-@mark_known_issue("blank drives have no record of the revocations since the backup")
-def test_a_restore_on_blank_drives_does_not_revive_the_revoked_shared_client(original, copy):
+@pytest.mark.parametrize("option", ["--rehearsal", "--move"])
+def test_a_restore_on_blank_drives_does_not_revive_the_revoked_shared_client(original, copy, option):
     backup = back_up(original)
     original.run_client_command("credential revoke", "shared-client")
+    original.kill_servers(*range(8))
     start_servers(copy, COPY_IDS)
-    assert "may not record the revocations" in copy.run_client_command("metadata restore", "--rehearsal", backup).stdout
+    assert "shared-client is suspended" in copy.run_client_command("metadata restore", option, backup).stdout
     result = copy.run_client_command("usage", "/", check=False)
-    with expect_known_failure():
-        assert result.returncode != 0
+    assert result.returncode != 0
+    assert "dcfs credential extend shared-client" in result.stderr
+
+    enable_shared_client(copy)

@@ -65,6 +65,12 @@ def erase_stores(cluster, stores, server_ids=None):
     start_servers(cluster, server_ids)
 
 
+def enable_shared_client(cluster):
+    """A restore on blank drives suspends it."""
+    cluster.run_client_command("credential extend", "shared-client")
+    wait_until(lambda: cluster.run_client_command("usage", "/", check=False).returncode == 0)
+
+
 def back_up(cluster):
     path = cluster.directory / "metadata.backup"
     cluster.run_client_command("metadata backup", path)

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, make_data
-from test_metadata_recovery import back_up, list_replica_stores, start_servers
+from test_metadata_recovery import back_up, enable_shared_client, list_replica_stores, start_servers
 
 PREAMBLE_SIZE = 12
 # The record's tag and length, the cluster id with its tag and length, and the tag of the time.
@@ -77,6 +77,8 @@ def test_a_rehearsed_restore_does_not_supersede_the_real_cluster(prepare_cluster
     start_servers(rehearsal, rehearsal_ids)
     assert "--rehearsal" in rehearsal.run_client_command("metadata restore", backup, check=False).stderr
     rehearsal.run_client_command("metadata restore", "--rehearsal", backup)
+    if not copies_drives:
+        enable_shared_client(rehearsal)
     start_servers(cluster, real_ids)
     (rehearsal.mount() / "file").unlink()
     time.sleep(10)  # A manager calls each absent server at least every 8 s.
