@@ -68,13 +68,16 @@ proto::DeletionFence find_pending_fence(const ClusterSurvey& survey, const Clust
   const uint64_t resolved_term = std::max(get_last_recovery_term(map), get_witness_set(map).lifted_first_term());
   proto::DeletionFence pending;
   std::set<ServerId> replica_servers;
+  std::set<RaftGroupId> raft_groups;
   for (const ClusterSurvey::Server& server : survey.get_servers()) {
     const proto::DeletionFence& fence = server.witness_state().fence();
     if (server.witness_state().lineage_id() != find_lineage_id(map) || fence.first_term() <= resolved_term) continue;
     pending.set_first_term(std::max(pending.first_term(), fence.first_term()));
     replica_servers.insert(fence.replica_server_ids().begin(), fence.replica_server_ids().end());
+    raft_groups.insert(fence.raft_group_ids().begin(), fence.raft_group_ids().end());
   }
   pending.mutable_replica_server_ids()->Assign(replica_servers.begin(), replica_servers.end());
+  pending.mutable_raft_group_ids()->Assign(raft_groups.begin(), raft_groups.end());
   return pending;
 }
 
@@ -105,6 +108,16 @@ Status check_fence_is_abandoned(const proto::DeletionFence& fence, const std::se
                     "deletions stay suspended, because an interrupted recovery may have started replicas on servers "
                     "{}. Start them, or pass --force to state that their directories are destroyed",
                     fmt::join(silent_servers, ", "));
+}
+
+Status check_fence_is_replaceable(const proto::DeletionFence& fence, const ClusterSurvey& survey,
+                                  const std::set<RaftGroupId>& lost_groups) {
+  const auto may_be_superseded = [&](RaftGroupId id) {
+    const proto::GetRaftStatus::Response* leader = survey.find_leader(id);
+    return !lost_groups.contains(id) && leader != nullptr && leader->term() < fence.first_term();
+  };
+  if (std::ranges::none_of(fence.raft_group_ids(), may_be_superseded)) return {};
+  return check_fence_is_abandoned(fence, survey.list_server_ids());
 }
 
 }  // namespace dcfs::recovery

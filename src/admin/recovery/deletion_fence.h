@@ -30,5 +30,9 @@ Task<Result<FenceOutcome>> fence_servers(RpcEndpoint& endpoint, const ClusterSur
 // Returns an error, which names --force, if a server other than `locked_servers` may have started a replica for
 // `fence`.
 Status check_fence_is_abandoned(const proto::DeletionFence& fence, const std::set<ServerId>& locked_servers);
+// A recovery's own fence replaces `fence`, which lets the groups other than `lost_groups` delete again. Returns the
+// error of check_fence_is_abandoned() if the recovery of `fence` was to supersede one of them.
+Status check_fence_is_replaceable(const proto::DeletionFence& fence, const ClusterSurvey& survey,
+                                  const std::set<RaftGroupId>& lost_groups);
 
 }  // namespace dcfs::recovery

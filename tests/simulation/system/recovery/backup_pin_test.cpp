@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include "admin/recovery/backup.h"
@@ -28,6 +27,30 @@ class BackupPinTest : public testing::Test, public RecoveryFixture {
       expected["/" + name] += data.get_string_view();
     }
     ASSERT_TRUE(writer.close(handle).is_ok());
+  }
+
+  // Leaves `expected` unchanged.
+  void append_fragments(const std::string& path) {
+    const auto handle = writer.open(resolve_path(path), kAppending);
+    for (size_t index = 0; index < kAppendCount; ++index) {
+      ASSERT_TRUE(writer.write(handle, (kAppendCount + index) * kAppendSize, make_test_string(kAppendSize, 1)).is_ok());
+      ASSERT_TRUE(writer.sync(handle).is_ok());
+    }
+    ASSERT_TRUE(writer.close(handle).is_ok());
+  }
+
+  // The only survivor of the root's shard misses `change_files` and the compaction after it.
+  void restore_lagging_survivor(const std::function<void()>& change_files) {
+    const RaftGroupId raft_group = get_raft_group_of_shard(0);
+    const ServerId lagging_id = list_voters(raft_group).back();
+    run_for(1s);
+    crash_servers({lagging_id});
+    change_files();
+    run_for(kCompactionTime);
+    erase_replicas(raft_group);
+    start_servers({lagging_id});
+    ASSERT_EQ(restore().get_message(), "");
+    ASSERT_THAT(output, testing::HasSubstr("from the replica"));
   }
 
   void expect_complete_restore() {
@@ -98,31 +121,60 @@ TEST_F(BackupPinTest, ACompactedFileSurvivesRebuildsAndRepeatedRestores) {
   expect_complete_restore();
 }
 
-// A known issue (L111): the survivor has the first copy, which the second compaction has freed.
+// The survivor has the first copy, which the second compaction has freed.
 TEST_F(BackupPinTest, AFileThatWasCompactedTwiceIsRestoredBesideALaggingSurvivor) {
   write_fragmented_file("log");
+  write_fragmented_file("compacted-once");
   const Tree backup_tree = expected;
   ASSERT_TRUE(back_up().is_ok());
+  write_file("/later", 40 * kKiB);
   run_for(kCompactionTime);
-  const RaftGroupId raft_group = get_raft_group_of_shard(0);
-  const ServerId lagging_id = list_voters(raft_group).back();
-  crash_servers({lagging_id});
-  const auto handle = writer.open(resolve_path("/log"), kAppending);
-  for (size_t index = 0; index < kAppendCount; ++index) {
-    ASSERT_TRUE(writer.write(handle, (kAppendCount + index) * kAppendSize, make_test_string(kAppendSize, 1)).is_ok());
-    ASSERT_TRUE(writer.sync(handle).is_ok());
-  }
-  ASSERT_TRUE(writer.close(handle).is_ok());
-  run_for(kCompactionTime);
-  erase_replicas(raft_group);
-  start_servers({lagging_id});
-  ASSERT_EQ(restore().get_message(), "");
-  const bool is_readable = read_tree()["/log"] != kUnreadable;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  ASSERT_NO_FATAL_FAILURE(restore_lagging_survivor([&] { append_fragments("/log"); }));
+  EXPECT_THAT(output, testing::ContainsRegex("\"log\".*Its contents are the same"));
+  EXPECT_THAT(output, testing::Not(testing::HasSubstr("compacted-once")));
+  EXPECT_THAT(list_differences(read_tree(), expected), testing::IsEmpty());
+  run_for(5s);
+  // The drives also have the later file and one copy of each other file.
+  EXPECT_EQ(get_status().stripe_count(), 2 * kAppendCount + 3);
+  ASSERT_NO_FATAL_FAILURE(expect_whole_cluster());
 
-  erase_replicas(raft_group);
+  // The stripes are pinned again when they are compacted, and freed with the next backup.
+  run_for(kCompactionTime);
+  erase_stores(list_running_servers(), "");
   ASSERT_EQ(restore().get_message(), "");
   EXPECT_THAT(list_differences(read_tree(), backup_tree), testing::IsEmpty());
+}
+
+TEST_F(BackupPinTest, AFileWhoseLaterVersionWasFreedGetsTheVersionOfTheBackup) {
+  write_fragmented_file("log");
+  ASSERT_TRUE(back_up().is_ok());
+  run_for(kCompactionTime);
+  append_fragments("/log");
+  ASSERT_NO_FATAL_FAILURE(restore_lagging_survivor([&] { append_fragments("/log"); }));
+  EXPECT_THAT(output, testing::HasSubstr("Lost: its writes since the backup"));
+  ASSERT_NO_FATAL_FAILURE(expect_whole_cluster());
+  EXPECT_EQ(count_stripes_after_compaction(), kAppendCount + 1);
+  ASSERT_TRUE(back_up().is_ok());
+  EXPECT_EQ(count_stripes_after_compaction(), 1);
+  EXPECT_EQ(get_status().pinned_raw_bytes(), 0);
+  EXPECT_THAT(list_differences(read_tree(), expected), testing::IsEmpty());
+}
+
+TEST_F(BackupPinTest, AFileKeepsTheReadableBytesThatOnlyTheSurvivorHas) {
+  constexpr uint64_t kTailOffset = 64 * kMiB;
+  write_fragmented_file("log");
+  ASSERT_TRUE(back_up().is_ok());
+  run_for(kCompactionTime);
+  const auto handle = writer.open(resolve_path("/log"), kWritable);
+  ASSERT_TRUE(writer.write(handle, kTailOffset, "tail").is_ok());
+  ASSERT_TRUE(writer.sync(handle).is_ok());
+  ASSERT_NO_FATAL_FAILURE(restore_lagging_survivor([&] {
+    ASSERT_TRUE(writer.write(handle, 0, make_test_string(kAppendCount * kAppendSize, 1)).is_ok());
+    ASSERT_TRUE(writer.close(handle).is_ok());
+  }));
+  TestClient reader(cluster);
+  const auto read_handle = reader.open(resolve_path("/log"), {});
+  EXPECT_EQ(reader.read(read_handle, kTailOffset, 4), "tail");
 }
 
 TEST_F(BackupPinTest, OnlyACompleteBackupOrAReleaseFreesPinnedStripes) {

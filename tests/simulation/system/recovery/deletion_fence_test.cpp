@@ -485,6 +485,64 @@ TEST(DeletionFenceTest, DeletionsContinueAfterTheLossOfTwoPlacementRacksWithMost
   expect_deletions(fixture);
 }
 
+// One fenced server misses the end of the shard's recovery, and then gives the superseded shard's side a majority. A
+// recovery of the manager there would let that shard delete again.
+TEST(DeletionFenceTest, ASecondRecoveryDoesNotReplaceAFenceWhoseReplicasAreSilent) {
+  RecoveryFixture fixture(make_options(13));
+  write_files(fixture);
+  const std::vector<ServerId> manager_voters = fixture.list_voters(kManagerRaftGroup);
+  const std::vector<ServerId> shard_voters = fixture.list_voters(kShardGroup);
+  std::vector<ServerId> other_ids = list_servers(0, 13);
+  for (const ServerId id : manager_voters) std::erase(other_ids, id);
+  for (const ServerId id : shard_voters) std::erase(other_ids, id);
+  ASSERT_EQ(other_ids.size(), 3);
+  const ServerId fenced_id = other_ids[0];
+  std::vector<ServerId> second_side{shard_voters[0],   shard_voters[1],   shard_voters[2],
+                                    manager_voters[0], manager_voters[1], other_ids[1]};
+  // Of seven servers, the fourth and the fifth get no replica of the shard.
+  std::vector<ServerId> first_side{shard_voters[3],   shard_voters[4],   other_ids[2],     fenced_id,
+                                   manager_voters[2], manager_voters[3], manager_voters[4]};
+  fixture.crash_servers(second_side);
+  const recovery::RecoveryOptions options = fixture.make_options(false, first_side);
+  SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
+  std::optional<Status> status;
+  client.process->run_function([&] {
+    client.scope->spawn([&]() -> Task<> { status = co_await recovery::recover_metadata(*client.cluster, options); });
+  });
+  SimulatedKeyValueEngine& engine = fixture.cluster.get_server(shard_voters[3]).engine;
+  const std::vector<std::string> store_names = *engine.list_stores();
+  const auto is_replica_replaced = [&] { return !std::ranges::includes(*engine.list_stores(), store_names); };
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until(is_replica_replaced, 1min)) << fixture.output;
+  fixture.crash_servers({fenced_id});
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return status.has_value(); }, 1min));
+  ASSERT_OK(*status);
+
+  std::erase(first_side, fenced_id);
+  second_side.push_back(fenced_id);
+  fixture.crash_servers(first_side);
+  fixture.start_servers(second_side);
+  EXPECT_THAT(fixture.run_recovery(fixture.make_options(false, second_side)).get_message(),
+              HasSubstr("an interrupted recovery may have started replicas"));
+  fixture.start_servers(first_side);
+  fixture.run_for(1min);
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+TEST(DeletionFenceTest, AnInterruptedRecoveryIsRepeatedWithoutAServerThatWasToGetAReplica) {
+  RecoveryFixture fixture(make_options(14));
+  write_files(fixture);
+  std::vector<ServerId> lost_servers = fixture.list_voters(kManagerRaftGroup);
+  lost_servers.resize(3);
+  fixture.crash_servers(lost_servers);
+  std::optional<Status> status;
+  SimulatedClient& client = fixture.start_recovery(status);
+  const auto is_fenced = [&] { return fixture.output.find("The drives of") != std::string::npos; };
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until(is_fenced, 1min));
+  fixture.cluster.crash_client(client);
+  fixture.crash_servers({fixture.list_running_servers().front()});
+  ASSERT_OK(fixture.recover_quorum());
+}
+
 TEST(DeletionFenceTest, TheNextRunLiftsTheFenceOfARecoveryThatWasKilled) {
   RecoveryFixture fixture(make_options(12));
   write_files(fixture);

@@ -73,6 +73,38 @@ TEST(StoppedHalfKnownIssueTest, OnlyOneHalfRecoversWithoutForce) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_recovered_again), "is_recovered_again");
 }
 
+// L47. Each side looks to the other like destroyed servers.
+TEST(SecondRecoveryKnownIssueTest, ASupersededMajorityDeletesNoPieceAfterItsOwnRecovery) {
+  constexpr int kFileCount = 12;
+  SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/10);
+  options.settings["metadata.shards"] = "1";
+  RecoveryFixture fixture(options);
+  for (int index = 0; index < kFileCount; ++index) fixture.write_file(fmt::format("/{}", index), 40 * kKiB);
+  ASSERT_TRUE(fixture.writer.run([](FileSystem& files) { return files.disconnect(); }).is_ok());
+  std::vector<ServerId> minority = fixture.list_voters(kManagerRaftGroup);
+  minority.resize(3);
+  minority.push_back(fixture.list_voters(get_raft_group_of_shard(0)).back());
+  std::vector<ServerId> majority = fixture.list_running_servers();
+  for (const ServerId id : minority) std::erase(majority, id);
+  fixture.crash_servers(majority);
+  recovery::RecoveryOptions forced_options = fixture.make_options(false, minority);
+  forced_options.is_forced = true;
+  ASSERT_EQ(fixture.run_recovery(forced_options).get_message(), "");
+  fixture.crash_servers(minority);
+
+  fixture.start_servers(majority);
+  ASSERT_EQ(fixture.run_recovery(fixture.make_options(false, majority)).get_message(), "");
+  TestClient client(fixture.cluster);
+  for (int index = 0; index < kFileCount; ++index) ASSERT_TRUE(client.remove(std::to_string(index)).is_ok());
+  fixture.run_for(30s);
+  fixture.run_fsck();
+  fixture.run_for(30s);
+  fixture.start_servers(minority);
+  fixture.run_for(1min);
+  const std::vector<std::string> differences = list_differences(fixture.read_tree(), fixture.expected);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(differences, testing::IsEmpty()), "differences");
+}
+
 // E71
 TEST(SilentWitnessKnownIssueTest, DeletionsContinueAfterThreeServersAreDestroyedTogether) {
   SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/14);
