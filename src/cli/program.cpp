@@ -23,7 +23,8 @@ void reserve_descriptors() {
   const UniqueDescriptor duplicate(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor));
 }
 
-// CLI11 reads a leading zero as the prefix of an octal number, so that "--server 010" would name server 8.
+// CLI11 reads a leading zero as the prefix of an octal number, so that "--server 010" would name server 8. It also
+// reads an empty value, as from an unset shell variable, as 0 or as an absent option.
 void make_integers_decimal(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
     if (!option->get_type_name().starts_with("UINT") && !option->get_type_name().starts_with("INT")) continue;
@@ -32,6 +33,8 @@ void make_integers_decimal(CLI::App& command) {
       while (text[start] == '0' && text[start + 1] >= '0' && text[start + 1] <= '9') text.erase(start, 1);
       return text;
     });
+    option->check(
+        [](const std::string& text) { return text.empty() ? "the value is empty, expected an integer" : ""; });
   }
   for (CLI::App* subcommand : command.get_subcommands({})) make_integers_decimal(*subcommand);
 }

@@ -36,6 +36,7 @@ Task<Result<bool>> has_probe_file(FileSystem& files, uint32_t shard_count, uint6
 // A mount does not name its cluster, and another cluster is a valid destination. So this creates a file through the
 // mount, and looks it up in the cluster.
 Status check_backup_location(ClientRuntime& client, const std::filesystem::path& path) {
+  if (path.empty()) return {ErrorCode::kInvalidArgument, "the path of the backup is empty"};
   const std::filesystem::path target = std::filesystem::absolute(resolve_backup_path(path));
   struct statfs file_system{};
   struct stat directory{};

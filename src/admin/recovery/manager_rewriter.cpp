@@ -114,6 +114,12 @@ class ManagerRewriter {
       proto::ServerRecord& record = servers.try_emplace(reachable.id(), reachable).first->second;
       record.set_address(reachable.address());
       record.set_data_address(reachable.data_address());
+      // The manager would refuse a copy's machine that is in another failure domain than the original's server.
+      if (sources_.is_copy && get_failure_domain(reachable) != get_failure_domain(record)) {
+        record.clear_rack();
+        record.clear_placement_rack();
+        if (reachable.has_rack()) record.set_rack(reachable.rack());
+      }
       // The source may be from when racks were the failure domains, but groups now have several members in one.
       if (reachable.has_placement_rack()) {
         record.clear_rack();

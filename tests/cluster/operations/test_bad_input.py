@@ -99,6 +99,17 @@ def test_an_integer_with_a_leading_zero_is_decimal(cluster):
     assert_refused(cluster.run_client_command("drain", "--server", "013", check=False), "server 13")
 
 
+def test_an_empty_argument_is_refused(cluster):
+    for command, *arguments in (
+        ("maintenance enter", "--server", ""),
+        ("drain", "--no-wait", "--server", ""),
+        ("drain", "--no-wait", "--server", "1", "--drive", ""),
+        ("metadata backup", ""),
+    ):
+        assert_refused(cluster.run_client_command(command, *arguments, check=False), "is empty")
+    assert {server["mode"] for server in cluster.get_status()["servers"]} == {"in_service"}
+
+
 def test_a_second_mount_on_one_mount_point_is_refused(cluster):
     mount_point = cluster.mount()
     (cluster.directory / "link").symlink_to(mount_point)

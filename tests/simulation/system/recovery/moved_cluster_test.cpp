@@ -56,6 +56,37 @@ TEST_P(MovedClusterTest, ABackupFromBeforeBothMovesIsRestoredInThePresentLineage
   EXPECT_TRUE(run_fsck().is_clean());
 }
 
+// The parameter is the number of racks after the move, whose numbers differ from the earlier ones. 0 stands for none.
+class MovedRackTest : public testing::TestWithParam<uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(RackCounts, MovedRackTest, testing::Values(0, 5));
+
+TEST_P(MovedRackTest, ACopyTakesTheRacksOfItsMachines) {
+  SimulatedClusterOptions cluster_options = RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/10);
+  cluster_options.rack_count = 5;
+  RecoveryFixture fixture(cluster_options);
+  fixture.write_directories("/d", 3);
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  const std::vector<ServerId> servers = fixture.list_running_servers();
+  fixture.crash_servers(servers);
+  for (const ServerId id : servers) {
+    fixture.cluster.change_address(id);
+    proto::ServerRecord& record = fixture.cluster.get_server(id).record;
+    record.clear_rack();
+    // Servers of different racks now share one.
+    if (GetParam() > 0) record.set_rack(100 + id * GetParam() / servers.size());
+  }
+  fixture.erase_stores(servers, "");
+  recovery::RecoveryOptions options = fixture.make_options(true);
+  options.target = RecoveryTarget::kMove;
+  ASSERT_EQ(fixture.run_recovery(options).get_message(), "");
+  fixture.run_for(20s);
+  ASSERT_TRUE(fixture.cluster.wait_for_server_state(0, proto::UP));
+  ASSERT_TRUE(fixture.cluster.wait_until_healthy());
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), testing::IsEmpty());
+  EXPECT_TRUE(fixture.run_fsck().is_clean());
+}
+
 // Servers 0 to 4 are the real cluster. Each copy takes five further machines, with the same ids.
 class CopyTest : public testing::Test, public RecoveryFixture {
  protected:
