@@ -57,7 +57,7 @@ Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> e
 }
 
 SurveyedMarks collect_marks(const DriveSurveys& drives, const ClusterMap& map) {
-  SurveyedMarks surveyed{.credentials = make_restore_marks(map)};
+  SurveyedMarks surveyed{.are_drives_blank = !drives.empty(), .credentials = make_restore_marks(map)};
   uint64_t named_epoch = map.get_epoch();
   std::set<uint64_t> format_ids;
   for (const auto& [id, drive] : map.get_drives().get_records()) format_ids.insert(drive.format_id());

@@ -17,7 +17,7 @@ Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> e
 // What all surveyed drives of one `dcfs init` show together.
 struct SurveyedMarks {
   bool has_marks = false;
-  bool are_drives_blank = true;  // None has served the cluster, so they show nothing of what followed the map.
+  bool are_drives_blank = false;  // None has served the cluster, so they show nothing of what followed the map.
   proto::RestoreMarks credentials;
   bool may_omit_revocations = false;  // Some that are later than the map may be only in the filter.
   std::set<uint64_t> evicted_client_ids;

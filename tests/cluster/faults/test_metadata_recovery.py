@@ -14,6 +14,7 @@ from threading import Event
 
 import pytest
 from harness import DCFS, KIB, MIB, make_data, run_command, run_dcfs, wait_until
+from system_calls import requires_root
 
 FILE_SIZES = [0, 1, 100 * KIB + 3, 9 * MIB + 17]
 MANAGER = 0
@@ -316,6 +317,28 @@ def test_a_backup_into_the_cluster_itself_is_refused(prepare_cluster):
     other_cluster.create("--set", "metadata.shards=1", servers=5, drive_size="64MiB")
     for path in [mount / "backup", mount / "backups/backup"]:
         other_cluster.run_client_command("metadata backup", path)
+
+
+@requires_root
+@pytest.mark.usefixtures("private_mount_namespace")
+@pytest.mark.parametrize("is_inside", [False, True])
+def test_a_backup_into_an_overlay_is_refused_if_its_upper_directory_is_in_the_cluster(cluster, is_inside):
+    parent = cluster.mount() if is_inside else cluster.directory
+    lower, merged, upper, work = (
+        cluster.directory / "lower",
+        cluster.directory / "merged",
+        parent / "upper",
+        parent / "work",
+    )
+    for directory in (lower, merged, upper, work):
+        directory.mkdir()
+    run_command("mount", "-t", "overlay", "overlay", "-o", f"lowerdir={lower},upperdir={upper},workdir={work}", merged)
+    try:
+        result = cluster.run_client_command("metadata backup", merged / "backup", check=False)
+    finally:
+        run_command("umount", merged)
+    assert ("is inside the cluster" in result.stderr) == is_inside
+    assert [path.name for path in upper.iterdir()] == ([] if is_inside else ["backup"])
 
 
 def test_purges_of_a_lost_shards_files_do_not_block_its_recovery(cluster):

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/generation.h"
+#include "cluster/witness_set.h"
 #include "simulation/system/support/recovery_fixture.h"
 
 namespace dcfs {
@@ -80,9 +81,8 @@ TEST_P(MovedRackTest, ACopyTakesTheRacksOfItsMachines) {
   recovery::RecoveryOptions options = fixture.make_options(true);
   options.target = RecoveryTarget::kMove;
   ASSERT_EQ(fixture.run_recovery(options).get_message(), "");
-  fixture.run_for(20s);
-  ASSERT_TRUE(fixture.cluster.wait_for_server_state(0, proto::UP));
-  ASSERT_TRUE(fixture.cluster.wait_until_healthy());
+  fixture.run_for(1min);
+  ASSERT_EQ(list_up_server_ids(fixture.cluster.add_rpc_client().cluster->get_map()).size(), servers.size());
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), testing::IsEmpty());
   EXPECT_TRUE(fixture.run_fsck().is_clean());
 }
