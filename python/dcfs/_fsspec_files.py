@@ -10,9 +10,11 @@ import posixpath
 import re
 import stat
 import sys
+import traceback
 import uuid
 from typing import IO, Any
 
+from fsspec.core import OpenFile
 from fsspec.transaction import Transaction
 
 from dcfs import _native
@@ -26,6 +28,12 @@ _ABSENCE_ERRORS = {errno.ENOENT, errno.ENOTDIR, errno.ELOOP}
 
 def is_temporary_name(name: str) -> bool:
     return _TEMPORARY_NAME.fullmatch(name) is not None
+
+
+def _list_calling_open_files() -> list[OpenFile]:
+    """Returns each OpenFile that this thread is entering. It adds its compressor after the file system's open()."""
+    frames = (frame for frame, _ in traceback.walk_stack(sys._getframe()))
+    return [frame.f_locals["self"] for frame in frames if frame.f_code is OpenFile.__enter__.__code__]
 
 
 class CompressedWriter(io.BufferedIOBase):
@@ -89,6 +97,7 @@ class TransactionFile(io.BufferedWriter):
         self._temporary_path = posixpath.join(posixpath.dirname(path), f".dcfs-transaction-{uuid.uuid4().hex}.tmp")
         self._has_failed = self._is_prepared = self._is_finished = False
         self.outermost_file: IO[Any] | io.IOBase | None = None  # The text file or compressor that writes to this one.
+        self._open_files = _list_calling_open_files()  # Keeps them alive for list_with_wrappers().
         self.ignore_current_exception()
         self._target_status = self._check_target()
         mode = 0o666 if self._target_status is None else 0o600

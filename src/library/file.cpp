@@ -3,6 +3,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include "client/file/close_unlock.h"
 #include "library/read_queue.h"
 
 namespace dcfs::library {
@@ -167,9 +168,10 @@ Status File::sync() {
 
 Status File::close() {
   return connection_->run_task([&](FileSystem& file_system) -> Task<Status> {
+    const TimePoint start_time = get_time();
     const Status close_status = co_await file_system.close(opened_.handle);
-    const Status unlock_status = co_await file_system.release_locks(opened_.inode, opened_.handle, /*is_flock=*/true);
-    co_return close_status.is_ok() ? unlock_status : close_status;
+    co_return co_await client::wait_for_unlock(
+        close_status, start_time, file_system.release_locks(opened_.inode, opened_.handle, /*is_flock=*/true));
   });
 }
 

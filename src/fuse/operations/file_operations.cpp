@@ -3,6 +3,7 @@
 #include <linux/falloc.h>
 #include <unistd.h>
 
+#include "client/file/close_unlock.h"
 #include "client/upgrade/restart_log.h"
 #include "common/file_mode.h"
 #include "common/log.h"
@@ -539,12 +540,12 @@ Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_in
 Task<Status> FileOperations::sync_and_unlock(InodeId inode, fuse_file_info file) {
   // The process may be gone before its locks are, and a new one may get its owner id.
   const auto release = locks_.begin_release(inode, file.lock_owner);
+  const TimePoint start_time = get_time();
   Status sync_status;
   if (open_files_.at(file.fh).flags.is_writable) {
     sync_status = co_await file_system_.flush(file.fh);
   }
-  const Status unlock_status = co_await locks_.release_process_locks(inode, file);
-  co_return sync_status.is_ok() ? unlock_status : sync_status;
+  co_return co_await client::wait_for_unlock(sync_status, start_time, locks_.release_process_locks(inode, file));
 }
 
 Task<Status> FileOperations::release(Request& request, InodeId inode, fuse_file_info file) {

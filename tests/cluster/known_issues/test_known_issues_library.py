@@ -3,6 +3,7 @@
 import signal
 
 from known_issue import expect_known_failure, mark_known_issue
+from library_programs import run_python
 from test_library_resources import exhaust_heap
 
 
@@ -12,3 +13,17 @@ def test_a_client_survives_an_exhausted_heap_during_a_call_of_an_idle_process(cl
     with expect_known_failure():
         assert result.returncode != -signal.SIGABRT
     assert result.returncode == 0, result.stderr
+
+
+@mark_known_issue("a forked child cannot tell its own bytes in an inherited buffer from those of its parent")
+def test_a_worker_reports_its_buffered_write_to_an_inherited_file(cluster):
+    source = """
+import dcfs, multiprocessing
+log = dcfs.Client().open("/log", "a")
+worker = multiprocessing.get_context("fork").Process(target=lambda: log.write("record"))
+worker.start()
+worker.join()
+"""
+    result = run_python(cluster, source)
+    with expect_known_failure():
+        assert "/log" in result.stderr

@@ -168,6 +168,27 @@ def test_a_forked_child_with_the_process_id_of_its_ancestor_cannot_write_in_its_
     run_as_process_1(write_in_descendant)
 
 
+class OpaqueCompressor:
+    """Like that of the package zstandard, it is no IOBase, and has no attribute for its file."""
+
+    closed = False
+
+    def __init__(self, file, mode):
+        parts = []
+        self.write, self.flush = parts.append, lambda: None
+        self.close = lambda: (file.write(b"".join(parts)), parts.clear())
+
+
+def test_a_transaction_completes_the_compressors_that_fsspec_adds(file_system, monkeypatch):
+    monkeypatch.setitem(fsspec.compression.compr, "opaque", OpaqueCompressor)
+    with file_system.transaction:
+        files = [fsspec.core.OpenFile(file_system, f"/{name}", "wb", name).open() for name in ("zip", "opaque")]
+        for file in files:
+            file.write(b"data")
+    with file_system.open("/zip", compression="zip") as archive:
+        assert (archive.read(), file_system.cat("/opaque")) == (b"data", b"data")
+
+
 def test_a_nested_transaction_is_refused_and_leaves_the_outer_one_intact(file_system):
     with file_system.transaction:
         file_system.pipe("/first", b"1")
