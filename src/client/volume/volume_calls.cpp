@@ -64,7 +64,15 @@ Task<Status> change_volume(ClusterClient& cluster, std::string name, proto::Volu
   proto::UpdateVolume::Request request;
   request.set_volume_id(volume_id);
   *request.mutable_settings() = std::move(settings);
-  co_return (co_await call_root_shard<proto::UpdateVolume>(cluster, std::move(request))).get_status();
+  proto::ListVolumes::Request list_request;
+  list_request.set_volume_id(volume_id);
+  for (const TimePoint deadline = get_time() + cluster.get_outage_timeout();;) {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto list, co_await call_root_shard<proto::ListVolumes>(cluster, list_request));
+    request.clear_known_version();
+    if (list.has_settings_version()) *request.mutable_known_version() = list.settings_version();
+    const auto response = co_await call_root_shard<proto::UpdateVolume>(cluster, request);
+    if (response.get_code() != ErrorCode::kStaleVersion || get_time() >= deadline) co_return response.get_status();
+  }
 }
 
 Task<Status> delete_volume(ClusterClient& cluster, std::string name) {

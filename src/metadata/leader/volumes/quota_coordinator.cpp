@@ -23,16 +23,18 @@ Task<> QuotaCoordinator::refresh_periodically() {
   }
 }
 
-Task<> QuotaCoordinator::refresh_shares() {
+Task<> QuotaCoordinator::refresh_shares(VolumeId volume_id) {
+  if (volume_id != 0) next_round_volume_id_ = volume_id;
   const uint64_t earlier_round_count = started_round_count_;
   const Semaphore::Permit lock = co_await round_lock_.acquire();
   if (started_round_count_ > earlier_round_count) co_return;
   co_await sleep_until(next_round_time_);
   next_round_time_ = get_time() + kMinRoundInterval;
   ++started_round_count_;
+  const VolumeId round_volume_id = std::exchange(next_round_volume_id_, 0);
   TaskScope calls;
   for (ShardId shard_id = 0; shard_id < std::max(cluster_.get_map().get_shard_count(), 1U); ++shard_id) {
-    calls.spawn(poll_shard(shard_id));
+    calls.spawn(poll_shard(shard_id, round_volume_id));
   }
   co_await calls.join();
   for (auto& [shard_id, request] : compute_shares()) {
@@ -49,8 +51,11 @@ proto::Usage QuotaCoordinator::get_usage(VolumeId volume_id) const {
   return total;
 }
 
-Task<> QuotaCoordinator::poll_shard(ShardId shard_id) {
-  const auto response = co_await call_shard_leader<proto::GetShardUsage>(cluster_, shard_id, {}, kShardCallTimeout);
+Task<> QuotaCoordinator::poll_shard(ShardId shard_id, VolumeId volume_id) {
+  proto::GetShardUsage::Request request;
+  request.set_volume_id(volume_id);  // The response still has all volumes.
+  const auto response =
+      co_await call_shard_leader<proto::GetShardUsage>(cluster_, shard_id, request, kShardCallTimeout);
   if (!response.is_ok()) {
     silent_shard_ids_.insert(shard_id);
     co_return;

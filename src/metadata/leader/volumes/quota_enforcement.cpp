@@ -12,22 +12,23 @@ constexpr size_t kFilesPerSlice = 256;
 constexpr int kSlicePauseFactor = 9;
 // A file that was unlinked and is not open is purged within this time.
 constexpr Duration kMaxPurgeWait = timeouts::kSessionTerm;
+// A shard that is silent for longer has probably lost its quorum.
+constexpr Duration kMaxFailoverWait = timeouts::kSessionTerm;
 // Bounds the search for the first hole. A longer run of extents counts as ending there.
 constexpr int kMaxScannedExtentCount = 4096;
 
 enum class Resources : uint8_t { kBytes, kBytesAndInodes };
 
 // The root's shard sends this one its shares before it answers.
-Task<std::optional<proto::ListVolumes::Volume>> request_shares(Leadership& leadership, VolumeId volume_id) {
+Task<Result<proto::ListVolumes::Response>> request_shares(Leadership& leadership, VolumeId volume_id) {
   proto::ListVolumes::Request request;
   request.set_with_usage(true);
   request.set_volume_id(volume_id);
-  const auto response = co_await call_shard_leader<proto::ListVolumes>(leadership.cluster, kRootShard,
-                                                                       std::move(request), timeouts::kPeerCallTimeout);
+  auto response = co_await call_shard_leader<proto::ListVolumes>(leadership.cluster, kRootShard, std::move(request),
+                                                                 timeouts::kPeerCallTimeout);
   // An outage of the root's shard delays only the first requests.
   if (!leadership.volumes.shares) leadership.volumes.shares.emplace();
-  if (!response.is_ok() || response->volumes().empty()) co_return std::nullopt;
-  co_return response->volumes(0);
+  co_return response;
 }
 
 Task<Status> check_limits(Leadership& leadership, VolumeId volume_id, Resources resources) {
@@ -37,16 +38,23 @@ Task<Status> check_limits(Leadership& leadership, VolumeId volume_id, Resources 
   };
   const auto is_full = [&] { return lacks_inodes() || volumes.has_reached_byte_limit(volume_id); };
   if (volume_id == 0 || (volumes.shares && !is_full())) co_return Status();
-  for (const TimePoint deadline = get_time() + kMaxPurgeWait;; co_await sleep_for(timeouts::kRetryDelay)) {
-    const auto volume = co_await request_shares(leadership, volume_id);
+  const TimePoint failover_deadline = get_time() + kMaxFailoverWait;
+  for (TimePoint deadline = get_time() + kMaxPurgeWait;; co_await sleep_for(timeouts::kRetryDelay)) {
+    const auto response = co_await request_shares(leadership, volume_id);
     if (!is_full()) co_return Status();
-    const bool awaits_purge = volume && !lacks_inodes() &&
+    // The last known usage of a silent shard may predate a deletion, which only its next leader purges.
+    if ((!response.is_ok() || !response->silent_shard_ids().empty()) && get_time() < failover_deadline) {
+      deadline = get_time() + kMaxPurgeWait;
+      continue;
+    }
+    const auto* volume = response.is_ok() && !response->volumes().empty() ? &response->volumes(0) : nullptr;
+    const bool awaits_purge = volume != nullptr && !lacks_inodes() &&
                               std::cmp_less(volume->usage().file_bytes(), volume->record().settings().byte_limit());
     // A client delays all purges while its creation is pending, so the first write waits instead.
     if (awaits_purge && resources == Resources::kBytesAndInodes) co_return Status();
     if (awaits_purge && get_time() < deadline) continue;
     co_return make_error(ErrorCode::kQuotaExceeded, "volume {} has reached its {} limit",
-                         volume ? volume->record().name() : std::to_string(volume_id),
+                         volume != nullptr ? volume->record().name() : std::to_string(volume_id),
                          lacks_inodes() ? "inode" : "byte");
   }
 }

@@ -105,6 +105,14 @@ Response<proto::CreateVolume> handle_request(Leadership& leadership, const proto
 Response<proto::UpdateVolume> handle_request(Leadership& leadership, const proto::UpdateVolume::Request& request) {
   DCFS_CO_RETURN_IF_ERROR(check_root_shard(leadership));
   DCFS_CO_RETURN_IF_ERROR(check_settings(request.settings()));
+  uint64_t& last_update_count = leadership.volumes.last_update_counts[request.volume_id()];
+  if (const auto& version = request.known_version();
+      request.has_known_version() &&
+      (version.term() != leadership.term || version.update_count() < last_update_count)) {
+    co_return make_error(ErrorCode::kStaleVersion, "volume {} may have changed after known_version",
+                         request.volume_id());
+  }
+  last_update_count = ++leadership.volumes.update_count;
   proto::ShardCommand command;
   command.mutable_update_volume()->set_id(request.volume_id());
   *command.mutable_update_volume()->mutable_settings() = request.settings();
@@ -133,8 +141,10 @@ Response<proto::ListVolumes> handle_request(Leadership& leadership, const proto:
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
   QuotaCoordinator& coordinator = leadership.quota_coordinator;
   proto::ListVolumes::Response response;
+  response.mutable_settings_version()->set_term(leadership.term);
+  response.mutable_settings_version()->set_update_count(leadership.volumes.update_count);
   if (request.with_usage() && !leadership.volumes.records.empty()) {
-    co_await coordinator.refresh_shares();
+    co_await coordinator.refresh_shares(request.volume_id());
     for (const ShardId shard_id : coordinator.get_silent_shard_ids()) response.add_silent_shard_ids(shard_id);
   }
   for (const auto& [volume_id, record] : leadership.volumes.records) {

@@ -22,6 +22,8 @@ class VolumeTable {
   std::map<VolumeId, proto::VolumeRecord> records;  // Only on the root's shard.
   std::optional<QuotaShares> shares;                // Unset until this leader has received or requested them.
   TrashTable trash{records};                        // Only on the root's shard.
+  uint64_t update_count = 0;                        // As in VolumeSettingsVersion.
+  std::map<VolumeId, uint64_t> last_update_counts;  // The `update_count` after the last update of each volume.
 
  private:
   uint64_t get_free_bytes(VolumeId volume_id) const;

@@ -98,6 +98,41 @@ TEST_F(QuotaTest, AnAllocationCountsOnlyTheDataInItsRange) {
   EXPECT_EQ(allocate(kMiB + 512 * kKiB, kMiB).get_code(), ErrorCode::kQuotaExceeded);
 }
 
+// The rounds end at different times between two periodic polls.
+TEST_F(QuotaTest, ADeletionHelpsAlthoughItsShardsLeaderFails) {
+  for (int round = 0; round < 8; ++round) {
+    const ShardId shard = round % 2;
+    const std::string path = fmt::format("/team-{}", round);
+    add_volume(path.substr(1), make_limits(kMiB));
+    const std::string full_directory = make_directory_on(path, shard);
+    const InodeId parent = resolve_path(make_directory_on(path, 2));
+    write_file(full_directory + "/file", kMiB);
+    run_for(2s);
+    ASSERT_EQ(create_inode(parent, "new").get_code(), ErrorCode::kQuotaExceeded);
+    run_for(round * 70ms);
+    SimulatedProcess& leader = *cluster.get_server(cluster.find_leader(get_raft_group_of_shard(shard))).process;
+    remove_file(full_directory + "/file");
+    leader.pause();
+    const auto result =
+        writer.run([&](FileSystem& files) { return dcfs::write_file(files, parent, "new", make_test_data(100, 1)); });
+    EXPECT_EQ(result.get_status().get_message(), "") << round;
+    leader.resume();
+    run_for(10s);
+  }
+}
+
+TEST_F(QuotaTest, ARemovalOnAnotherShardHelpsAtOnce) {
+  const VolumeId volume = add_volume("team", make_limits(0, 2));
+  for (const ServerId id : list_running_servers()) {
+    cluster.set_limits(cluster.get_server(id), {.store_syncs_per_second = 50});
+  }
+  for (int count = 0; count < 12; ++count) {
+    ASSERT_EQ(create_inode(volume, "directory", {.mode = S_IFDIR | 0755}).get_status().get_message(), "") << count;
+    run_for(1200ms);
+    ASSERT_TRUE(writer.run([&](FileSystem& files) { return files.remove(volume, "directory", true); }).is_ok());
+  }
+}
+
 class QuotaOutageTest : public testing::Test, public VolumeFixture {
  protected:
   QuotaOutageTest() : VolumeFixture(make_deployment_options(/*seed=*/1, /*server_count=*/18)) {}
