@@ -19,4 +19,3 @@ superseded side would do the same, which is the loss of L47. So only the operato
 | U5, a backup through NFS | The path shows only the NFS server. Nothing in that protocol names the file system below the export. |
 | U6, a zeroed file | The compaction left a valid hole in place of the extents, and no record has what it replaced. A test would need a drive image of release 0.2.0. |
 | U6, two clusters of format 1 | Their replicas store no lineage, and both count terms and ids from 1. |
-| O6 | The lost stripes still belong to the latest backup, and return with their servers. Releasing them would destroy that backup to clear a status. Omitting them from the counts needs each audit to tell pinned stripes from others, which was not built. |

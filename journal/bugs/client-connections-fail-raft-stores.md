@@ -8,6 +8,6 @@
 
 **Fix:** The last quarter of the descriptors, at most 8,192, is closed to clients, and half of that to all incoming connections. The server logs that it refuses clients.
 
-**Cost:** A server with a low limit admits a quarter fewer clients. `dcfs status` does not show the refusals, and is itself refused.
+**Cost:** A server with a low limit admits a quarter fewer clients. `dcfs status` [shows the refusals](status-omits-refusals-and-backlogs.md), unless it is itself refused.
 
 **Tests:** `TcpTransportTest.ClientsCannotTakeTheLastDescriptors`.

@@ -6,4 +6,4 @@
 - **Fix.** A group that is wider than the budget assumes moves only to drives that take writes. If there is none, the manager lists it as blocked, and the shards rewrite its stripes. Stripes that a backup pins still stay until the next backup.
 - **Cost.** Those stripes get the lower efficiency of new ones, which the budget had already charged.
 - **Tests.** `RackSpaceTest.StripesThatTheSmallestRackCannotHoldAreRewrittenWithinTheLimit`.
-- **Open.** The pinned stripes really are above the limit. Only their release would clear the status, and it would cost the backup its files (`ARackLimitIsMetAlthoughABackupPinsWiderStripes`).
+- **Second fix.** The pinned stripes kept the cluster `degraded`, which stopped `upgrade run`. Releasing them would cost the backup its files. The [audit of pinned stripes](lost-pinned-stripes.md) now finds the groups that fit nowhere and have no stripe of a file. The health omits them, a warning names them, and the line `Survives` still counts them (`ARackLimitIsMetAlthoughABackupPinsWiderStripes`).

@@ -17,7 +17,7 @@ namespace {
 using Server = proto::GetClusterStatus::Server;
 
 constexpr size_t kMaxListedNameCount = 8;
-// Older errors of clients are only a notice.
+// Older errors of clients, and refusals of their connections, are only a notice.
 constexpr Duration kRecentErrorAge = 10min;
 
 class FaultCollector {
@@ -58,7 +58,7 @@ std::string join_names(std::span<const std::string> names) {
 }
 
 bool may_lack_pieces(const ClusterStatus& status) {
-  return status.unavailable_count() > 0 || status.is_counting_stripes();
+  return status.unavailable_count() + status.unavailable_pinned_count() > 0 || status.is_counting_stripes();
 }
 
 void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
@@ -94,6 +94,18 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
     faults.add(Severity::kWarning,
                "unavailable stripes that the latest backup pins remain until the next `dcfs metadata backup`");
   }
+  if (status.unavailable_pinned_count() > 0) {
+    faults.add(Severity::kFailure,
+               "{} stripes that only the latest backup refers to are unavailable, so a restore would lose their files; "
+               "bring their drives back, or run `dcfs metadata backup`",
+               status.unavailable_pinned_count());
+  }
+  if (status.misplaced_pinned_count() > 0) {
+    faults.add(
+        Severity::kWarning,
+        "{} stripes that only the latest backup refers to exceed the rack limit until the next `dcfs metadata backup`",
+        status.misplaced_pinned_count());
+  }
   if (status.deferred_stripe_count() > 0) {
     faults.add(Severity::kWarning,
                "{} stripes with no spare piece are in groups that lack more members than parity covers; the shards "
@@ -113,6 +125,7 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
     faults.add(Severity::kWarning, "deletions are suspended, so no space is freed: {}", status.deletion_suspension());
   for (const std::string& warning : list_rack_warnings(status)) faults.add(Severity::kWarning, "{}", warning);
   for (const std::string& fault : status.replica_faults()) faults.add(Severity::kFailure, "{}", fault);
+  for (const std::string& warning : status.replica_warnings()) faults.add(Severity::kWarning, "{}", warning);
   if (status.is_counting_stripes()) {
     faults.add(Severity::kNotice,
                "some servers are silent or have yet to report their slots, or the search for stripes without a piece "
@@ -128,7 +141,9 @@ void add_drive_faults(const ClusterStatus& status, ServerId server_id, const pro
     faults.add(Severity::kWarning, "{} keeps failing, so it is on probation and gets no data; replace it", name);
   }
   if (drive.state() != proto::UP) {
-    faults.add(Severity::kFailure, "{} is {}: {}; {}", name, format_state(drive.state()), drive.failure(),
+    const bool has_other_cause = !drive.reopen_failure().empty() && !drive.reopen_failure().ends_with(drive.failure());
+    faults.add(Severity::kFailure, "{} is {}: {}{}; {}", name, format_state(drive.state()), drive.failure(),
+               has_other_cause ? "; it " + drive.reopen_failure() : "",
                may_lack_pieces(status) ? "reattach it, and keep its contents, because stripes may need them"
                                        : "replace it unless it returns by itself");
     return;
@@ -180,6 +195,13 @@ void add_server_faults(const ClusterStatus& status, const Server& server, FaultC
   }
   if (!server.metadata_disk_fault().empty()) {
     faults.add(Severity::kWarning, "{} takes no new metadata replicas: {}", name, server.metadata_disk_fault());
+  }
+  if (server.has_connection_refusal_age_ms()) {
+    const Duration age = server.connection_refusal_age_ms() * 1ms;
+    faults.add(
+        age < kRecentErrorAge ? Severity::kWarning : Severity::kNotice,
+        "{} has refused clients for lack of file descriptors, the last {} ago; raise its `ulimit -n` or LimitNOFILE",
+        name, format_duration(age));
   }
   std::vector<std::string> slow_drives;
   for (const auto& drive : server.drives()) {

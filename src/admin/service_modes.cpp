@@ -5,6 +5,7 @@
 #include <set>
 
 #include "admin/bootstrap.h"
+#include "admin/manager_change.h"
 #include "cluster/witness_set.h"
 #include "common/timeouts.h"
 #include "manager/membership/mode_rules.h"
@@ -93,16 +94,7 @@ bool has_raft_replica(const ClusterMap& map, ServerId server) {
 }
 
 Task<Status> send_mode_request(ClusterClient& cluster, proto::SetServiceMode::Request request) {
-  DCFS_CO_RETURN_IF_ERROR(co_await cluster.wait_for_map(kCallTimeout));
-  for (const TimePoint deadline = get_time() + kCallTimeout;;) {
-    request.set_known_epoch(cluster.get_map().get_epoch());
-    const auto response = co_await cluster.call_leader<proto::SetServiceMode>(kManagerRaftGroup, request, kCallTimeout);
-    if (response.get_code() != ErrorCode::kStaleVersion) co_return response.get_status();
-    if (!co_await cluster.wait_for_epoch(request.known_epoch() + 1, deadline)) {
-      co_return make_error(ErrorCode::kTimeout, "the cluster map stays at epoch {}: {}", request.known_epoch(),
-                           response.get_status().get_message());
-    }
-  }
+  return send_manager_change<proto::SetServiceMode>(cluster, std::move(request), kCallTimeout);
 }
 
 Task<Status> request_maintenance(ClusterClient& cluster, ServerId server, Duration timeout, bool is_rolling_restart) {

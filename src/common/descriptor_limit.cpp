@@ -5,8 +5,15 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <atomic>
+#include <chrono>
+
 namespace dcfs {
 namespace {
+
+using Clock = std::chrono::steady_clock;
+
+std::atomic<Clock::time_point> last_refusal_time = Clock::time_point::min();
 
 rlimit get_limit() {
   rlimit limit{};
@@ -36,6 +43,14 @@ void reserve_standard_descriptors() {
 std::string describe_descriptor_limit() {
   return fmt::format("the process has reached its limit of {} open files: raise `ulimit -n` or LimitNOFILE",
                      get_limit().rlim_cur);
+}
+
+void record_connection_refusal() { last_refusal_time = Clock::now(); }
+
+std::optional<Duration> get_connection_refusal_age() {
+  const Clock::time_point refusal_time = last_refusal_time;
+  if (refusal_time == Clock::time_point::min()) return std::nullopt;
+  return Clock::now() - refusal_time;
 }
 
 }  // namespace dcfs

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
+
+#include "common/units.h"
 
 namespace dcfs {
 
@@ -13,5 +16,9 @@ uint64_t get_descriptor_limit();
 void reserve_standard_descriptors();
 // The error message for EMFILE, with the limit and how to raise it.
 std::string describe_descriptor_limit();
+// Notes that the process has refused a connection for lack of descriptors. Both functions are thread-safe.
+void record_connection_refusal();
+// Returns the time since the last of them, if there was one.
+std::optional<Duration> get_connection_refusal_age();
 
 }  // namespace dcfs

@@ -118,6 +118,7 @@ class FileDevice final : public BlockDevice {
     return is_block_device_ ? discard_device_range(offset, length)
                             : change_allocation(FileOperation::Kind::kDiscard, offset, length);
   }
+  bool can_discard() const override { return can_discard_; }
   bool needs_discards() const override { return is_block_device_; }
 
   Status check_identity() override {
@@ -240,6 +241,7 @@ class FileDevice final : public BlockDevice {
   Task<Status> change_allocation(FileOperation::Kind kind, uint64_t offset, uint64_t length) {
     if (is_block_device_) co_return Status();
     const int64_t result = co_await execute({.kind = kind, .offset = offset, .length = length});
+    if (kind == FileOperation::Kind::kDiscard && result == -EOPNOTSUPP) can_discard_ = false;
     if (result != -ENOSPC && result != -EDQUOT) co_return Status();
     co_return Status(ErrorCode::kNoSpace,
                      make_file_error(static_cast<int>(-result), "allocate space for").get_message());
@@ -280,6 +282,7 @@ class FileDevice final : public BlockDevice {
   bool is_block_device_ = false;
   bool is_dedicated_ = false;
   FileAllocation allocation_ = FileAllocation::kSparse;
+  bool can_discard_ = true;
   bool has_allocation_failed_ = false;
   bool has_written_since_check_ = false;  // Since the file last had its size.
   std::vector<std::shared_ptr<FileOperation>> cancelled_operations_;

@@ -34,6 +34,8 @@ class BlockDevice {
   virtual Task<Status> allocate(uint64_t /*offset*/, uint64_t /*length*/) { co_return Status(); }
   // Frees the space below a range of a sparse file or a flash device. The contents become undefined.
   virtual Task<Status> discard(uint64_t /*offset*/, uint64_t /*length*/) { co_return Status(); }
+  // False once a discard has shown that the file system cannot punch holes.
+  virtual bool can_discard() const { return true; }
   // True if freed ranges should always be discarded, and not only when the storage below is full.
   virtual bool needs_discards() const { return false; }
   // Fails if the device has shrunk, or if the path no longer names the file that was opened: with kAlreadyExists if it

@@ -16,6 +16,7 @@ Status ExtentAllocator::initialize(Extent area, std::vector<PackedExtent> used_e
   free_by_position_.clear();
   free_by_size_.clear();
   free_block_count_ = 0;
+  end_block_ = area.get_end_block();
   boost::sort::pdqsort_branchless(used_extents.begin(), used_extents.end());
   uint64_t next_block = area.first_block;
   for (const PackedExtent packed_extent : used_extents) {
@@ -31,7 +32,7 @@ Status ExtentAllocator::initialize(Extent area, std::vector<PackedExtent> used_e
   return {};
 }
 
-Result<ExtentList> ExtentAllocator::allocate(uint64_t block_count) {
+Result<ExtentList> ExtentAllocator::allocate(uint64_t block_count, bool avoids_end) {
   if (block_count > free_block_count_) {
     return make_error(ErrorCode::kNoSpace, "the piece needs {} bytes, but the drive has {} bytes free",
                       block_count * kBlockSize, free_block_count_ * kBlockSize);
@@ -41,6 +42,8 @@ Result<ExtentList> ExtentAllocator::allocate(uint64_t block_count) {
     // Best fit reuses freed space before the untouched end of the drive, so a drive file stays sparse.
     auto candidate = free_by_size_.lower_bound({block_count, 0});
     if (candidate == free_by_size_.end()) --candidate;
+    if (avoids_end && candidate->second + candidate->first == end_block_ && free_by_size_.size() > 1)
+      candidate = std::next(candidate) == free_by_size_.end() ? std::prev(candidate) : std::next(candidate);
     const Extent source{candidate->second, candidate->first};
     const uint64_t taken_count = std::min(block_count, source.block_count);
     erase_extent(source);

@@ -30,7 +30,9 @@ class ExtentAllocator {
   void set_free_observer(std::function<void(Extent)> observer) { free_observer_ = std::move(observer); }
 
   // Returns one extent if possible. Returns kNoSpace only if fewer than `block_count` blocks are free.
-  Result<ExtentList> allocate(uint64_t block_count);
+  // With `avoids_end`, it uses up all other free extents before the one at the end of the area, which a sparse file has
+  // not allocated.
+  Result<ExtentList> allocate(uint64_t block_count, bool avoids_end = false);
   // Frees a whole allocation, once it is no longer pinned.
   void release(ExtentList extents);
   std::shared_ptr<Pin> pin_allocation(const ExtentList& extents);
@@ -47,6 +49,7 @@ class ExtentAllocator {
   std::map<uint64_t, uint64_t> free_by_position_;         // First block to block count.
   std::set<std::pair<uint64_t, uint64_t>> free_by_size_;  // (Block count, first block).
   uint64_t free_block_count_ = 0;
+  uint64_t end_block_ = 0;                       // Of the area.
   std::map<uint64_t, std::weak_ptr<Pin>> pins_;  // By the first block of the allocation.
   std::function<void(Extent)> free_observer_;
 };

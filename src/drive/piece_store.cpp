@@ -186,7 +186,9 @@ class JournaledPieceStore final : public PieceStore {
     statistics.used_bytes = capacity_bytes_ - allocator_.get_free_block_count() * kBlockSize;
     statistics.has_allocation_failed = device_.has_allocation_failed();
     statistics.lacks_underlying_space = lacks_underlying_space();
-    statistics.has_discarded_free_extents = discarder_ && discarder_->is_idle() && discards_.get_task_count() == 0;
+    statistics.can_discard = device_.can_discard();
+    statistics.has_discarded_free_extents =
+        device_.can_discard() && discarder_ && discarder_->is_idle() && discards_.get_task_count() == 0;
     statistics.written_journal_bytes = journal_->count_written_blocks() * kBlockSize;
     statistics.piece_count = index_.get_piece_count();
     statistics.damaged_journal_block_count = journal_->get_damaged_block_count();
@@ -244,7 +246,7 @@ class JournaledPieceStore final : public PieceStore {
   }
 
   Result<ExtentList> allocate_extents(uint64_t block_count) {
-    DCFS_ASSIGN_OR_RETURN(ExtentList extents, allocator_.allocate(block_count));
+    DCFS_ASSIGN_OR_RETURN(ExtentList extents, allocator_.allocate(block_count, /*avoids_end=*/!device_.can_discard()));
     if (discarder_) discarder_->remove_extents(extents);
     return extents;
   }

@@ -87,6 +87,7 @@ struct DriveStatistics {
   uint64_t used_bytes = 0;
   bool lacks_underlying_space = false;      // The storage below a sparse file or a thin device is full.
   bool has_allocation_failed = false;       // As in BlockDevice.
+  bool can_discard = true;                  // As in BlockDevice.
   bool has_discarded_free_extents = false;  // They take no space in the storage below the drive.
   uint64_t written_journal_bytes = 0;       // The part of the journal area that has ever been written.
   uint64_t piece_count = 0;

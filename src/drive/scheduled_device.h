@@ -37,6 +37,7 @@ class ScheduledDevice {
 
   uint64_t get_block_count() const { return device_.get_size() / kBlockSize; }
   bool has_allocation_failed() const { return device_.has_allocation_failed(); }
+  bool can_discard() const { return device_.can_discard(); }
   bool needs_discards() const { return device_.needs_discards(); }
   std::optional<SparseSpace> measure_sparse_space() const { return device_.measure_sparse_space(); }
   bool is_short_file() const { return device_.is_short_file(); }

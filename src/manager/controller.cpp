@@ -274,16 +274,35 @@ bool Controller::holds_unavailable_stripes(const ManagerState::Server& server) c
          });
 }
 
-proto::GetClusterStatus::Response Controller::describe_cluster() {
+// The health is that of the files. Nothing but the next backup ends the faults of the pinned stripes that it omits.
+void Controller::describe_stripe_health(proto::GetClusterStatus::Response& status) const {
   const GroupMonitor::Totals& totals = monitor_.get_totals();
-  proto::GetClusterStatus::Response status;
   const bool are_losses_counted = reports_.are_losses_reported() && !monitor_.has_loss_backlog();
   status.set_is_counting_stripes(!are_losses_counted || !reports_.are_reports_complete() ||
                                  totals.uncounted_group_count > 0 || membership_.get_detector().has_overdue_server());
-  status.set_health(monitor_.get_worst_health(/*assumes_full_groups=*/!are_losses_counted));
+  const std::vector<GroupId> groups_with_pinned_losses = pinned_stripes_.list_groups_with_only_pinned_losses();
+  status.set_health(monitor_.get_worst_health(/*assumes_full_groups=*/!are_losses_counted, groups_with_pinned_losses));
+  int64_t pinned_count = 0;
+  for (const GroupId group : groups_with_pinned_losses)
+    pinned_count += monitor_.get_assessment(group).stripes.unavailable;
+  status.set_unavailable_pinned_count(pinned_count);
+  status.set_unavailable_count(totals.stripes.unavailable - pinned_count);
+
+  auto shapes = totals.shapes;
+  for (const GroupId group : pinned_stripes_.list_pinned_misplaced_groups(rack_enforcer_.list_unplaceable_groups())) {
+    const GroupAssessment& assessment = monitor_.get_assessment(group);
+    shapes[{assessment.width, assessment.parity_count}].misplaced_stripe_count -= assessment.stripes.total;
+    status.set_misplaced_pinned_count(status.misplaced_pinned_count() + assessment.stripes.total);
+  }
   // An unreported slot may have damaged pieces, and a silent server may be lost.
-  if (status.is_counting_stripes() || has_correctable_stripes(totals, topology_))
+  if (status.is_counting_stripes() || has_correctable_stripes(shapes, topology_))
     status.set_health(std::max(status.health(), proto::GetClusterStatus::DEGRADED));
+}
+
+proto::GetClusterStatus::Response Controller::describe_cluster() {
+  const GroupMonitor::Totals& totals = monitor_.get_totals();
+  proto::GetClusterStatus::Response status;
+  describe_stripe_health(status);
   if (const auto capacity = space_.get_capacity(); capacity.is_ok()) {
     status.set_usable_bytes(capacity->total_bytes());
     status.set_available_bytes(capacity->available_bytes());
@@ -300,7 +319,6 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
   status.set_stripe_count(totals.stripes.total - totals.stripes.released);
   status.set_one_piece_lost_count(totals.stripes.one_piece_lost);
   status.set_two_pieces_lost_count(totals.stripes.two_pieces_lost);
-  status.set_unavailable_count(totals.stripes.unavailable);
   status.set_is_recounting_unavailable_stripes(recounts_.is_recount_pending());
   status.set_deferred_stripe_count(totals.deferred_stripe_count);
   status.set_is_rebuild_active(planner_.is_rebuilding());
@@ -367,6 +385,8 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
   description.set_metadata_disk_fault(server.state.metadata_disk_fault());
   if (const proto::Heartbeat::Request* heartbeat = membership_.find_heartbeat(server.record->id())) {
     description.set_metadata_disk_fault(heartbeat->metadata_disk_fault());
+    if (heartbeat->has_connection_refusal_age_ms())
+      description.set_connection_refusal_age_ms(heartbeat->connection_refusal_age_ms());
     description.set_max_feature_level(decode_feature_level(heartbeat->max_feature_level()).number);
     for (const proto::DriveReport& report : heartbeat->drives()) {
       const auto [position, is_new] = drives.try_emplace(report.index());
@@ -380,6 +400,7 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
         entry.set_failure(report.failure());
       }
       entry.set_path(report.path());
+      entry.set_reopen_failure(report.reopen_failure());
       entry.set_has_allocation_failed(report.has_allocation_failed());
       entry.set_lacks_underlying_space(report.has_stored_bytes());
       *entry.mutable_read_bytes() = report.read_bytes();

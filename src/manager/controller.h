@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 
+#include "manager/audit/pinned_stripe_tracker.h"
 #include "manager/audit/recount_tracker.h"
 #include "manager/membership/membership.h"
 #include "manager/rebuild/blocked_groups.h"
@@ -34,6 +35,10 @@ class Controller {
   void observe_slow_drive(DriveId drive);
   void observe_audit(const GroupAudit& audit);
   void observe_missing_stripes(GroupId group, int64_t missing_count);
+  PinnedStripeAudits list_pinned_stripe_audits() const {
+    return pinned_stripes_.list_audits(rack_enforcer_.list_unplaceable_groups());
+  }
+  void observe_pinned_stripes(PinnedStripeAudits audits) { pinned_stripes_.replace_results(std::move(audits)); }
   void end_survey(DriveId drive) { membership_.end_survey(drive); }
   // Refuses `request`, or leaves it to the next plan_membership(), which must be applied before the next request.
   Status request_mode(const proto::SetServiceMode::Request& request, bool is_metadata_redundant);
@@ -81,6 +86,8 @@ class Controller {
   RebuildPlanner::UsageState get_usage_state();
   void store_stripe_checks(StateUpdate& update);
   bool can_spare_failed_drive(GroupId group) const;
+  // Sets the health, and the counts of the stripes that are unavailable, or pinned above the rack limit.
+  void describe_stripe_health(proto::GetClusterStatus::Response& status) const;
   proto::GetClusterStatus::Server describe_server(const ManagerState::Server& server) const;
 
   ManagerState& state_;
@@ -95,6 +102,7 @@ class Controller {
   RackLimitEnforcer rack_enforcer_{get_view(), {}};
   ReportTracker reports_;
   RecountTracker recounts_{get_view()};
+  PinnedStripeTracker pinned_stripes_{get_view()};
   std::optional<TimePoint> report_wait_time_;  // Since when some loss has not been fully reported.
   std::map<DriveId, TimePoint> slow_report_times_;
   uint64_t peak_lost_bytes_ = 0;                  // Since none were lost.

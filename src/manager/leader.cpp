@@ -224,6 +224,7 @@ void Leader::record_refusal(const proto::ServerRecord& server, const Status& cau
   if (registered == nullptr) return;
   // At the registered address, these are delayed heartbeats.
   if (cause.get_code() != ErrorCode::kInvalidArgument && registered->record->address() == server.address()) return;
+  if (cause.get_code() == ErrorCode::kAlreadyExists) last_claim_times_[server.id()] = get_time();
   if (refused_processes_.size() >= state_.get_servers().size() ||
       !refused_processes_.emplace(server.id(), server.address()).second)
     return;
@@ -382,6 +383,10 @@ Status Leader::check_cluster_size(uint32_t server_count, const ClusterSettings& 
 Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request request) {
   DCFS_CO_RETURN_IF_ERROR(check_setting_is_adjustable(request.key()));
   const Semaphore::Permit lock = co_await change_lock_.acquire();
+  if (const auto* record = state_.get_map().get_setting_records().find(normalize_setting_key(request.key()));
+      record != nullptr && request.known_epoch() != 0 && record->epoch() > request.known_epoch()) {
+    co_return make_error(ErrorCode::kStaleVersion, "{} has changed after known_epoch", request.key());
+  }
   ClusterSettings settings = state_.get_settings();
   DCFS_CO_RETURN_IF_ERROR(apply_setting(settings, request.key(), request.value()));
   if (settings.parity_piece_count > state_.get_settings().parity_piece_count) {
@@ -408,7 +413,20 @@ Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request requ
   co_return proto::SetSetting::Response();
 }
 
+// Only a drained server's id can pass to other drives, and only once its old process counts as down.
+Status Leader::check_no_pending_replacement(const proto::SetServiceMode::Request& request) const {
+  const auto claim = last_claim_times_.find(request.server_id());
+  if (request.mode() != proto::IN_SERVICE || request.has_drive_index() || claim == last_claim_times_.end() ||
+      get_time() > claim->second + state_.get_settings().down_timeout ||
+      !is_drained(state_, *state_.find_server(request.server_id()))) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "another process waits to replace server {}: stop the old one first",
+                    request.server_id());
+}
+
 Leader::Answer<proto::SetServiceMode> Leader::handle(proto::SetServiceMode::Request request) {
+  DCFS_CO_RETURN_IF_ERROR(check_no_pending_replacement(request));
   const auto is_metadata_redundant = [&] {
     return replica_placer_.get_summary(find_maintenance_domain(state_, request.server_id())).is_fully_replicated();
   };
@@ -473,6 +491,7 @@ Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::
   status.set_deletion_suspension(witness_poller_.describe_suspension());
   status.set_is_metadata_fully_replicated(metadata.is_fully_replicated());
   status.mutable_replica_faults()->Assign(metadata.faults.begin(), metadata.faults.end());
+  status.mutable_replica_warnings()->Assign(metadata.warnings.begin(), metadata.warnings.end());
   status.mutable_leader_servers()->Assign(metadata.leader_servers.begin(), metadata.leader_servers.end());
   status.mutable_replica_servers()->Assign(metadata.replica_servers.begin(), metadata.replica_servers.end());
   co_return status;

@@ -8,6 +8,7 @@
 #include "manager/audit/drive_surveyor.h"
 #include "manager/audit/empty_group_auditor.h"
 #include "manager/audit/missing_stripe_auditor.h"
+#include "manager/audit/pinned_stripe_auditor.h"
 #include "manager/audit/stripe_auditor.h"
 #include "manager/clients/client_registry.h"
 #include "manager/controller.h"
@@ -92,6 +93,7 @@ class Leader {
   Status check_cluster_size(uint32_t server_count, const ClusterSettings& settings) const;
   // Records one event for each process that claims the id of a server and is refused.
   void record_refusal(const proto::ServerRecord& server, const Status& cause);
+  Status check_no_pending_replacement(const proto::SetServiceMode::Request& request) const;
   // Returns until when a call may wait for the servers' reports.
   TimePoint get_report_deadline() const;
   // Returns false if `deadline` passes first.
@@ -107,6 +109,7 @@ class Leader {
   uint64_t applied_round_ = 0;
   bool has_work_ = false;
   std::set<std::pair<ServerId, Address>> refused_processes_;
+  std::map<ServerId, TimePoint> last_claim_times_;  // When a process at another address was last refused that id.
   proto::ClientStatistics client_statistics_;
   std::deque<uint64_t> recent_report_ids_;
   std::optional<TimePoint> last_client_error_time_;
@@ -127,6 +130,12 @@ class Leader {
   StripeAuditor auditor_;
   EmptyGroupAuditor empty_group_auditor_;
   MissingStripeAuditor missing_stripe_auditor_;
+  PinnedStripeAuditor pinned_stripe_auditor_{
+      cluster_,
+      state_,
+      statistics_,
+      {.list_audits = std::bind_front(&Controller::list_pinned_stripe_audits, &controller_),
+       .replace_results = std::bind_front(&Controller::observe_pinned_stripes, &controller_)}};
   DriveSurveyor surveyor_;
   ReplicaPlacer replica_placer_;
   WitnessPoller witness_poller_{cluster_.get_endpoint(), state_, std::bind_front(&Leader::commit_edit, this)};

@@ -73,7 +73,7 @@ void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& status) {
   metrics.add_gauge("stripes", "All stripes.", status.stripe_count());
   for (const auto& [state, count] : {std::pair{"one_piece_lost", status.one_piece_lost_count()},
                                      {"two_pieces_lost", status.two_pieces_lost_count()},
-                                     {"unavailable", status.unavailable_count()}}) {
+                                     {"unavailable", status.unavailable_count() + status.unavailable_pinned_count()}}) {
     metrics.add_gauge("stripes_at_risk", "Stripes that lack pieces.", count, {{"state", state}});
   }
   metrics.add_gauge("rebuild_active", "1 while pieces are being rebuilt.", status.is_rebuild_active());

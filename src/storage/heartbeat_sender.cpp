@@ -28,6 +28,7 @@ proto::DriveReport build_drive_report(uint32_t index, const std::string& path, c
       proto::DriveReport::SparseSpace& entry = *report.mutable_sparse_space();
       entry.set_file_system_id(space->file_system_id);
       entry.set_available_bytes(space->available_bytes);
+      entry.set_can_discard(statistics.can_discard);
       const uint64_t needed_bytes = statistics.used_bytes + statistics.written_journal_bytes;
       if (!statistics.has_discarded_free_extents && space->allocated_bytes > needed_bytes)
         entry.set_reusable_bytes(space->allocated_bytes - needed_bytes);
@@ -68,6 +69,7 @@ Task<DriveSamples> sample_drives(DriveThread& thread) {
   for (const auto& [index, state] : thread.drives.get_states()) {
     samples[index] = {build_drive_report(index, thread.options.get_drive_path(index), state),
                       state.drive && state.failure.is_ok() ? state.drive->share_usage() : nullptr};
+    samples[index].report.set_reopen_failure(thread.drives.get_restore_error(index));
     const SlotCleaner::Scan scan = thread.slot_cleaner.get_last_scan(thread.drives.find_drive_id(index).value_or(0));
     samples[index].report.set_obsolete_bytes(scan.obsolete_bytes);
     samples[index].report.set_garbage_check_epoch(
@@ -170,6 +172,9 @@ Task<proto::Heartbeat::Request> HeartbeatSender::build_request() {
   request.set_report_id(report_id_);
   request.set_sequence(++last_sequence_);
   if (options_.get_metadata_disk_fault) request.set_metadata_disk_fault(options_.get_metadata_disk_fault());
+  if (options_.get_connection_refusal_age) {
+    if (const auto age = options_.get_connection_refusal_age()) request.set_connection_refusal_age_ms(*age / 1ms);
+  }
   if (options_.list_replicas) {
     for (proto::ReplicaReport& replica : options_.list_replicas()) *request.add_replicas() = std::move(replica);
   }

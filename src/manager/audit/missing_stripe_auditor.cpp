@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "common/timeouts.h"
+#include "manager/audit/piece_presence.h"
 #include "manager/audit/stripe_lister.h"
-#include "proto/storage.pb.h"
 
 namespace dcfs::manager {
 
@@ -81,20 +81,13 @@ Task<> MissingStripeAuditor::remove_present_stripes(std::vector<Candidate>& cand
 }
 
 Task<> MissingStripeAuditor::find_pieces(DriveId drive, uint32_t piece_index, std::vector<Candidate*> candidates) {
-  proto::VerifyPieces::Request request;
-  request.set_drive_id(drive);
-  request.set_checks_presence_only(true);
-  for (const Candidate* candidate : candidates) {
-    proto::VerifyPieces::Piece& piece = *request.add_pieces();
-    *piece.mutable_stripe() = candidate->stripe;
-    piece.set_piece_index(piece_index);
-  }
-  const auto reply =
-      co_await router_.call_drive<proto::VerifyPieces>(cluster_, drive, std::move(request), timeouts::kCallTimeout);
-  const bool is_answered = reply.is_ok() && reply->outcomes_size() == std::ssize(candidates);
-  for (int index = 0; index < std::ssize(candidates); ++index) {
-    candidates[index]->is_uncertain |= !is_answered;
-    candidates[index]->is_found = is_answered && reply->outcomes(index) != proto::VerifyPieces::MISSING;
+  std::vector<std::pair<proto::Stripe, uint32_t>> pieces;
+  pieces.reserve(candidates.size());
+  for (const Candidate* candidate : candidates) pieces.emplace_back(candidate->stripe, piece_index);
+  const auto presence = co_await fetch_piece_presence(cluster_, router_, drive, std::move(pieces));
+  for (size_t index = 0; index < candidates.size(); ++index) {
+    candidates[index]->is_uncertain |= !presence.is_ok();
+    candidates[index]->is_found = presence.is_ok() && (*presence)[index];
   }
 }
 

@@ -202,6 +202,11 @@ std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::
   return stable_drives;
 }
 
+bool is_drained(const ManagerState& state, const ManagerState::Server& server) {
+  return server.record->mode() == proto::DRAINING &&
+         std::ranges::all_of(server.drives, [&](DriveId drive) { return state.get_drive(drive).groups.empty(); });
+}
+
 Membership::Membership(const ManagerState& state, const Topology& topology, SpaceAllocator& space)
     : state_(state), topology_(topology), space_(space), detector_(state) {}
 
@@ -269,9 +274,6 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
     return make_error(ErrorCode::kAlreadyExists, "another process with server id {} is registered at {}", claimed.id(),
                       server->record->address());
   }
-  const bool is_drained =
-      server->record->mode() == proto::DRAINING &&
-      std::ranges::all_of(server->drives, [&](DriveId drive) { return state_.get_drive(drive).groups.empty(); });
   // Only its drives tell a server that has moved from another machine that was given its id.
   // A recovered manager may have forgotten those that it gave pieces.
   const auto is_registered = [&](const proto::DriveReport& report) {
@@ -279,7 +281,7 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
            (was_recovered(state_) && report.piece_count() > 0 &&
             report.lineage_id() == find_lineage_id(state_.get_map()));
   };
-  if (has_moved && !is_drained && std::ranges::none_of(heartbeat.drives(), is_registered)) {
+  if (has_moved && !is_drained(state_, *server) && std::ranges::none_of(heartbeat.drives(), is_registered)) {
     return make_error(ErrorCode::kAlreadyExists,
                       "server id {} is registered at {}, and this process has none of that server's drives; give it a "
                       "new id, or drain that server first",

@@ -11,6 +11,9 @@
 
 namespace dcfs::manager {
 
+// True if the server is draining, and no group lists its drives.
+bool is_drained(const ManagerState& state, const ManagerState::Server& server);
+
 // Returns those of `drives` that are in service and not on probation, and whose recent downtime and that of their
 // server is below `max_score` grace periods. Each outage counts as at most one, and none for a drive that was added
 // during it.

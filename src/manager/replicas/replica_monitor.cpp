@@ -55,6 +55,9 @@ void ReplicaMonitor::observe_members(RaftGroupId raft_group, const RaftStatus& s
     const bool is_stalled = server != nullptr && server->state() == proto::UP &&
                             std::ranges::count(status.stalled_replica_ids(), member.replica_id()) > 0;
     observation.stall_time = is_stalled ? std::optional(observation.stall_time.value_or(get_time())) : std::nullopt;
+    const bool has_backlog = std::ranges::count(status.backlogged_replica_ids(), member.replica_id()) > 0;
+    observation.backlog_time =
+        has_backlog ? std::optional(observation.backlog_time.value_or(get_time())) : std::nullopt;
   }
 }
 
@@ -110,6 +113,18 @@ std::optional<std::string> ReplicaMonitor::describe_fault(RaftGroupId raft_group
   if (damage.empty() && !find_stall_time(raft_group, member.replica_id())) return std::nullopt;
   return fmt::format("the replica of {} on server {} {}{}", describe_raft_group(raft_group), member.server_id(),
                      damage.empty() ? "makes no progress" : "is damaged: ", damage);
+}
+
+std::optional<std::string> ReplicaMonitor::describe_backlog(RaftGroupId raft_group,
+                                                            const proto::RaftMember& member) const {
+  const MemberObservation* observation = find_observation(raft_group, member.replica_id());
+  if (observation == nullptr || !observation->backlog_time || !is_redundant(raft_group, member)) return std::nullopt;
+  const Duration duration = get_time() - *observation->backlog_time;
+  if (duration < kLagTimeout) return std::nullopt;
+  return fmt::format(
+      "the replica of {} on server {} has had unapplied log entries for {}, so it would be slow to take over; "
+      "if that lasts, check the server's load and its metadata disk",
+      describe_raft_group(raft_group), member.server_id(), format_duration(duration));
 }
 
 ReplicaMonitor::MemberState ReplicaMonitor::get_member_state(RaftGroupId raft_group,
@@ -230,6 +245,7 @@ ReplicaMonitor::Summary ReplicaMonitor::get_summary(std::optional<uint64_t> igno
     for (const auto& member : record.members()) {
       if (auto fault = describe_fault(raft_group, member)) summary.faults.push_back(*std::move(fault));
       if (member.is_learner()) continue;
+      if (auto warning = describe_backlog(raft_group, member)) summary.warnings.push_back(*std::move(warning));
       summary.is_provisional |= awaits_observation(raft_group, member);
       summary.replica_servers.insert(member.server_id());
       if (member.address() == record.leader_address() && get_member_state(raft_group, member) < MemberState::kDown) {

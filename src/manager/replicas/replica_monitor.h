@@ -40,6 +40,7 @@ class ReplicaMonitor {
     std::set<ServerId> replica_servers;
     std::vector<RaftGroupId> groups_without_quorum;
     std::vector<std::string> faults;
+    std::vector<std::string> warnings;
   };
 
   explicit ReplicaMonitor(const ClusterMap& map);
@@ -69,6 +70,7 @@ class ReplicaMonitor {
     TimePoint first_seen_time;
     TimePoint last_current_time;          // When the last status was requested that showed it to have caught up.
     std::optional<TimePoint> stall_time;  // Since when its leader has reported it as stalled, while its server was up.
+    std::optional<TimePoint> backlog_time;  // Since when its leader has reported unapplied entries.
   };
   struct FailureHistory {
     uint32_t count = 0;
@@ -76,6 +78,8 @@ class ReplicaMonitor {
   };
 
   std::optional<TimePoint> find_stall_time(RaftGroupId raft_group, ReplicaId replica) const;
+  // Returns nothing unless the member has had unapplied entries for several seconds.
+  std::optional<std::string> describe_backlog(RaftGroupId raft_group, const proto::RaftMember& member) const;
   std::string_view find_damage(const proto::RaftMember& member) const;
   const MemberObservation* find_observation(RaftGroupId raft_group, ReplicaId replica) const;
   // True if nothing speaks against the member, and this leader has not had the time to see it catch up.

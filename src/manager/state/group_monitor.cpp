@@ -36,6 +36,7 @@ void count_stripes(int64_t stripe_count, uint32_t lost_count, GroupAssessment& a
   } else {
     (lost_count == 1 ? counts.one_piece_lost : counts.two_pieces_lost) += stripe_count;
     if (lost_count == assessment.parity_count) counts.without_spare += stripe_count;
+    assessment.readable_health = std::max(assessment.readable_health, get_health(lost_count, assessment.parity_count));
   }
   assessment.health = std::max(assessment.health, get_health(lost_count, assessment.parity_count));
 }
@@ -295,10 +296,14 @@ void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::v
   if (assessment.hidden_slots != 0 && !assessment.is_audited) assessment.health = proto::GetClusterStatus::UNAVAILABLE;
 
   // Reports lag, so a group that looks empty is not redundant either until the task that is due has confirmed it.
-  const bool is_task_due = assessment.unreconciled_slots != 0 || group.state.stripe_check_epoch() != 0 ||
-                           group.state.has_undecided_stripes() || (assessment.out_slots != 0 && group.has_task()) ||
+  const bool is_task_due = assessment.unreconciled_slots != 0 || group.state.has_undecided_stripes() ||
+                           (assessment.out_slots != 0 && group.has_task()) ||
                            (assessment.has_reachable_holder && assessment.unreachable_slots == 0);
-  if (is_task_due) assessment.health = std::max(assessment.health, proto::GetClusterStatus::DEGRADED);
+  const bool awaits_check = group.state.stripe_check_epoch() != 0;
+  if (is_task_due || awaits_check) assessment.health = std::max(assessment.health, proto::GetClusterStatus::DEGRADED);
+  // A check lasts for as long as it finds stripes without a piece.
+  if (is_task_due || (awaits_check && group.state.missing_stripe_count() == 0))
+    assessment.readable_health = std::max(assessment.readable_health, proto::GetClusterStatus::DEGRADED);
   const Health member_health =
       get_health(count_lost_pieces(get_all_slots(assessment.width), assessment), assessment.parity_count);
   assessment.full_group_health = std::max(assessment.health, member_health);
@@ -337,9 +342,14 @@ void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   if (assessment.is_writable) counts.writable_count += sign;
 }
 
-Health GroupMonitor::get_worst_health(bool assumes_full_groups) const {
-  const auto& group_counts =
-      assumes_full_groups ? totals_.group_counts_by_full_group_health : totals_.group_counts_by_health;
+Health GroupMonitor::get_worst_health(bool assumes_full_groups,
+                                      std::span<const GroupId> groups_with_ignored_losses) const {
+  auto group_counts = totals_.group_counts_by_health;
+  for (const GroupId group : groups_with_ignored_losses) {
+    --group_counts[get_assessment(group).health];
+    ++group_counts[get_assessment(group).readable_health];
+  }
+  if (assumes_full_groups) group_counts = totals_.group_counts_by_full_group_health;
   int health = proto::GetClusterStatus::Health_MAX;
   while (health > 0 && group_counts[health] == 0) --health;
   return static_cast<Health>(health);

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "manager/state/manager_state.h"
@@ -50,6 +51,7 @@ struct GroupAssessment {
   bool is_writable = false;
   Health health = proto::GetClusterStatus::HEALTHY;
   Health full_group_health = proto::GetClusterStatus::HEALTHY;  // If it has a stripe in all of its slots.
+  Health readable_health = proto::GetClusterStatus::HEALTHY;    // Without its unavailable stripes.
   StripeCounts stripes;
   int64_t slot_bytes = 0;  // The mean over its slots, like `slot_piece_count`.
   int64_t slot_piece_count = 0;
@@ -137,8 +139,10 @@ class GroupMonitor {
   const std::set<GroupId>& get_deferred_groups() const { return deferred_groups_; }
   const std::set<GroupId>& get_open_misplaced_groups() const { return open_misplaced_groups_; }
   const Totals& get_totals() const { return totals_; }
-  // With `assumes_full_groups`, a group counts as holding stripes whatever the reports say.
-  Health get_worst_health(bool assumes_full_groups = false) const;
+  // With `assumes_full_groups`, a group counts as holding stripes whatever the reports say. Otherwise the unavailable
+  // stripes of `groups_with_ignored_losses` do not count.
+  Health get_worst_health(bool assumes_full_groups = false,
+                          std::span<const GroupId> groups_with_ignored_losses = {}) const;
 
  private:
   struct StripeClass {

@@ -40,8 +40,9 @@ uint64_t count_misplaced_groups(const GroupMonitor::Totals& totals, const Cluste
   return misplaced_count;
 }
 
-bool has_correctable_stripes(const GroupMonitor::Totals& totals, const Topology& topology) {
-  return std::ranges::any_of(totals.shapes, [&](const auto& entry) {
+bool has_correctable_stripes(const std::map<GroupMonitor::Shape, GroupMonitor::ShapeCounts>& shapes,
+                             const Topology& topology) {
+  return std::ranges::any_of(shapes, [&](const auto& entry) {
     const auto& [shape, counts] = entry;
     return counts.misplaced_stripe_count > 0 &&
            (shape.width <= topology.max_placeable_width || shape.width > topology.max_group_width);

@@ -10,7 +10,8 @@ uint64_t count_misplaced_groups(const GroupMonitor::Totals& totals, const Cluste
 
 // True if stripes exceed that limit, and wait for a move or a rewrite. Those that only racks which are OUT could take
 // do not count.
-bool has_correctable_stripes(const GroupMonitor::Totals& totals, const Topology& topology);
+bool has_correctable_stripes(const std::map<GroupMonitor::Shape, GroupMonitor::ShapeCounts>& shapes,
+                             const Topology& topology);
 
 // Derives the result from the present members of all groups, not from what the settings aim at.
 proto::GetClusterStatus::LossTolerance compute_loss_tolerance(const ClusterMap& map,

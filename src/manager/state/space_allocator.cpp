@@ -27,7 +27,7 @@ double get_data_fraction(GroupMonitor::Shape shape) {
 }
 
 bool awaits_discards(const proto::DriveReport::SparseSpace& space) {
-  return space.available_bytes() < kLowFileSystemBytes;
+  return space.can_discard() && space.available_bytes() < kLowFileSystemBytes;
 }
 
 }  // namespace
@@ -179,8 +179,14 @@ std::map<DriveId, double> SpaceAllocator::compute_file_system_shares() const {
   for (const auto& [id, file_system] : file_systems) {
     const double free_bytes = file_system.reusable_bytes + file_system.available_bytes - kFileSystemMarginBytes;
     if (free_bytes >= file_system.drive_bytes) continue;
+    double shared_bytes = free_bytes;
+    for (const DriveId drive : file_system.drives) {
+      const proto::DriveReport::SparseSpace& space = *drives_[drive].sparse_space;
+      shares[drive] = space.can_discard() ? 0 : space.reusable_bytes();
+      shared_bytes -= shares[drive];
+    }
     for (const DriveId drive : file_system.drives)
-      shares[drive] = free_bytes * get_nominal_free_bytes(drive) / std::max(1.0, file_system.drive_bytes);
+      shares[drive] += shared_bytes * get_nominal_free_bytes(drive) / std::max(1.0, file_system.drive_bytes);
   }
   return shares;
 }
@@ -199,6 +205,37 @@ double SpaceAllocator::compute_underlying_budget(uint32_t loss_count) const {
   if (std::isinf(free_bytes)) return free_bytes;
   const double lost_fraction = static_cast<double>(loss_count) / std::max<uint32_t>(1, topology_.up_domain_count);
   return (free_bytes - monitor_.get_totals().lost_bytes - lost_fraction * sum_stored_bytes()) / (1 + lost_fraction);
+}
+
+double SpaceAllocator::sum_absent_free_bytes() const {
+  std::set<uint64_t> counted_file_systems;
+  for (const DriveId id : topology_.up_drives) {
+    if (id < drives_.size() && drives_[id].sparse_space)
+      counted_file_systems.insert(drives_[id].sparse_space->file_system_id());
+  }
+  double free_bytes = 0;
+  double used_bytes = 0;
+  for (DriveId id = 1; id < drives_.size(); ++id) {
+    const ManagerState::Drive& drive = state_.get_drive(id);
+    const DriveUsage& usage = drives_[id];
+    if (drive.is_up() || drive.is_leaving() || !usage.used_bytes) continue;
+    used_bytes += *usage.used_bytes;
+    if (usage.sparse_space && !counted_file_systems.insert(usage.sparse_space->file_system_id()).second) continue;
+    free_bytes += std::min(subtract_saturating(drive.record->capacity_bytes(), *usage.used_bytes),
+                           usage.sparse_space ? usage.sparse_space->available_bytes() : UINT64_MAX);
+  }
+  return free_bytes + std::max(0.0, used_bytes - monitor_.get_totals().lost_bytes);
+}
+
+// The absent domains use up their part of the reserve. But new stripes need all of it once those have returned.
+double SpaceAllocator::compute_underlying_budget_for_writes() const {
+  const uint32_t absent_count = topology_.lost_capacities.size() + count_down_domains();
+  const uint32_t loss_count = subtract_saturating(topology_.parity_count, absent_count);
+  const double budget_bytes = compute_underlying_budget(loss_count);
+  if (std::isinf(budget_bytes) || absent_count == 0) return budget_bytes;
+  const double lost_fraction = static_cast<double>(topology_.parity_count) / (topology_.up_domain_count + absent_count);
+  const double free_bytes = sum_underlying_free_bytes() + sum_absent_free_bytes();
+  return std::min(budget_bytes, (free_bytes - lost_fraction * sum_stored_bytes()) / (1 + lost_fraction));
 }
 
 // Exhausted drives leave at least as much as a cluster without them would. The smallest domain bounds the smallest
@@ -425,10 +462,8 @@ Status SpaceAllocator::refresh() {
                   .report_delay = get_max_report_delay(state_.get_settings()),
                   .sample_time = now,
                   .change_time = last_change_time_};
-  const uint32_t lost_count = topology_.lost_capacities.size() + count_down_domains();
   // No rebalancing evens out the space below the drives.
-  if (const double bytes = compute_underlying_budget(subtract_saturating(topology_.parity_count, lost_count));
-      !std::isinf(bytes))
+  if (const double bytes = compute_underlying_budget_for_writes(); !std::isinf(bytes))
     space.budget_bytes = std::min({space.budget_bytes, bytes, space.survivor_bytes});
   drives_.resize(state_.get_drive_count() + 1);
   for (const DriveId drive : topology_.up_drives)

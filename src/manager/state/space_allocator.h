@@ -119,6 +119,11 @@ class SpaceAllocator {
   // Returns the part of them that new stripes may take beside the rebuild of `loss_count` further domains. The file of
   // a lost drive keeps its space.
   double compute_underlying_budget(uint32_t loss_count) const;
+  // Returns the same for the losses that remain to be tolerated, and leaves the reserve for a return of the others.
+  double compute_underlying_budget_for_writes() const;
+  // Returns what the return of the drives that are not up would add to the underlying free bytes: their last reported
+  // ones, unless they share a file system with others, and their pieces that have been rebuilt.
+  double sum_absent_free_bytes() const;
   // Returns the file bytes that may be added to the raw `stored_bytes` beside the rebuild reserve.
   double compute_budgeted_free_bytes(const Topology& topology, const ClusterSettings& settings, double stored_bytes,
                                      double max_data_fraction = 1) const;

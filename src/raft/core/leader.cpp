@@ -344,6 +344,11 @@ bool Leader::is_stalled(ReplicaId replica_id) const {
   return position != followers_.end() && position->second.stalled_tick_count == kStallTickCount;
 }
 
+bool Leader::has_apply_backlog(ReplicaId follower_id) const {
+  const auto position = followers_.find(follower_id);
+  return position != followers_.end() && position->second.has_apply_backlog && is_current(follower_id);
+}
+
 bool Leader::is_lagging(ReplicaId replica_id) const {
   const auto position = followers_.find(replica_id);
   if (position == followers_.end()) return false;

@@ -45,6 +45,8 @@ class Leader {
   bool is_current(ReplicaId replica_id) const;
   // Whether the member has neither been current nor stored anything more for many election timeouts.
   bool is_stalled(ReplicaId replica_id) const;
+  // As in the last response of a follower that is still current.
+  bool has_apply_backlog(ReplicaId follower_id) const;
   // Whether a quorum of followers has been unable to call this leader for longer than an election timeout.
   bool has_listener_outage() const;
   // Whether the follower has lately answered, or synced its log, much later than a quorum.

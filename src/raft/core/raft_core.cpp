@@ -594,6 +594,9 @@ proto::GetRaftStatus::Response RaftCore::get_status() const {
   for (const auto& member : membership.members()) {
     if (leader_ && leader_->is_current(member.replica_id())) status.add_current_replica_ids(member.replica_id());
     if (leader_ && leader_->is_stalled(member.replica_id())) status.add_stalled_replica_ids(member.replica_id());
+    if (leader_ && (member.replica_id() == identity_.replica_id ? has_apply_backlog_
+                                                                : leader_->has_apply_backlog(member.replica_id())))
+      status.add_backlogged_replica_ids(member.replica_id());
   }
   return status;
 }

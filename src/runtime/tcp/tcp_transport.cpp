@@ -161,6 +161,7 @@ class TcpListener : public Listener {
   }
 
   void log_refusal() {
+    record_connection_refusal();
     if (get_time() < next_refusal_warning_time_) return;
     next_refusal_warning_time_ = get_deadline(kWarningInterval);
     DCFS_LOG_WARNING("listener {} refuses new clients: {}", address_, describe_descriptor_limit());

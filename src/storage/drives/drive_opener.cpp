@@ -133,9 +133,9 @@ Task<DriveState> claim_and_load_drive(Probe& probe, const StorageOptions& option
                                       uint32_t index) {
   const uint64_t format_id = probe.identity->format_id;
   if (const std::optional<uint32_t> other_index = directory.claim_format_id(index, format_id)) {
-    co_return DriveState{
-        nullptr, 0,
-        make_error(ErrorCode::kAlreadyExists, "it has the format id of drive {}", options.drives[*other_index].name)};
+    co_return DriveState{nullptr, 0,
+                         make_error(ErrorCode::kAlreadyExists, "it is a copy of, or another name for, the drive {}",
+                                    options.drives[*other_index].name)};
   }
   DriveState state = co_await load_drive(probe.device, format_id, options);
   if (!state.drive) directory.release_format_id(index);

@@ -33,6 +33,10 @@ class DriveSet {
            ThreadBound<DeletionConfirmer>& confirmer, DriveStates states, std::function<void()> on_state_change);
 
   const DriveStates& get_states() const { return states_; }
+  // Returns why the failed drive could not be reopened or reformatted, or an empty string before the first attempt.
+  std::string get_restore_error(uint32_t index) const {
+    return restore_errors_.contains(index) ? restore_errors_.at(index) : "";
+  }
   uint64_t get_incarnation() const { return directory_.get_incarnation(); }
   // Returns the id of the drive at `index`, if the map has it.
   std::optional<DriveId> find_drive_id(uint32_t index) { return find_id_by_format(states_.at(index).format_id); }

@@ -39,6 +39,8 @@ struct StorageOptions {
   std::function<std::vector<proto::ReplicaReport>()> list_replicas;
   // Returns why the disk of those replicas should get no more of them, or an empty string. For heartbeats.
   std::function<std::string()> get_metadata_disk_fault;
+  // Returns the time since the server last refused a connection for lack of descriptors. For heartbeats.
+  std::function<std::optional<Duration>()> get_connection_refusal_age;
 };
 
 }  // namespace dcfs

@@ -71,6 +71,18 @@ def test_new_and_existing_drive_files_are_allocated(cluster):
         assert (cluster.mount() / "file").read_bytes() == data
 
 
+def test_the_status_says_that_a_drive_file_is_a_copy_of_another(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drives=2, drive_size="64MiB")
+    original, replaced = map(Path, cluster.get_servers()[0]["drives"])
+    run_command("cp", original, replaced.with_name("copy"))
+    replaced.with_name("copy").replace(replaced)
+    wait_until(lambda: any("it is a copy of" in fault for fault in cluster.get_status()["faults"]), timeout=30)
+    wait_for_drive_states(cluster, ["up", "out"])
+    replaced.unlink()
+    wait_for_drive_states(cluster, ["up", "up"])
+
+
 def wait_for_reformat(cluster, drive):
     wait_until(lambda: "was reformatted" in get_log(cluster, 0))
     wait_for_drive_states(cluster, ["up"])
@@ -232,6 +244,24 @@ def test_a_full_cluster_on_sparse_drives_rebuilds_a_server(small_file_system, pr
     cluster.wait_for_state(6, "out")
     cluster.wait_until_healthy()
     assert all(path.read_bytes() == data for path in paths)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a tmpfs")
+@pytest.mark.parametrize(("grace_period", "state"), [("1h", "down"), ("1s", "out")])
+def test_writes_to_sparse_drives_leave_the_reserve_while_servers_are_absent(
+    small_file_system, prepare_cluster, grace_period, state
+):
+    cluster = prepare_cluster(small_file_system)
+    cluster.create("--sparse-drives", "--set", f"rebuild.grace_period={grace_period}", servers=7, drive_size="1GiB")
+    mount = cluster.mount()
+    cluster.kill_servers(5, 6)
+    for server_id in (5, 6):
+        cluster.wait_for_state(server_id, state)
+    write_files_until_full(mount, "file", make_data(4 * MIB, 1))
+    cluster.run_client_command("config set", "rebalance.mode", "off")
+    cluster.run_cluster_command("up")
+    cluster.wait_until_healthy()
+    wait_until(lambda: cluster.get_status()["capacity"]["rebuildable_losses"] == 2, timeout=30)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts a tmpfs")

@@ -13,6 +13,7 @@ class QuotaDevice final : public BlockDevice {
   struct Quota {
     uint64_t max_block_count = 0;
     std::set<uint64_t> allocated_blocks;
+    bool can_discard = true;
   };
 
   QuotaDevice(std::unique_ptr<BlockDevice> device, Quota& quota) : device_(std::move(device)), quota_(quota) {}
@@ -36,12 +37,14 @@ class QuotaDevice final : public BlockDevice {
     co_return Status();
   }
   Task<Status> discard(uint64_t offset, uint64_t length) override {
+    if (!quota_.can_discard) co_return Status();
     for (uint64_t position = offset; position < offset + length; position += kBlockSize) {
       if (quota_.allocated_blocks.erase(position / kBlockSize) > 0)
         DCFS_CO_RETURN_IF_ERROR(co_await device_->write(position, {Buffer::allocate_zeroed(kBlockSize)}));
     }
     co_return Status();
   }
+  bool can_discard() const override { return quota_.can_discard; }
   Status check_identity() override { return device_->check_identity(); }
 
  private:

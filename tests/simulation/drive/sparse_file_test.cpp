@@ -34,6 +34,24 @@ TEST(SparseFile, ExtentsThatWereFreedBeforeTheFileSystemWasFullMakeSpaceForTheJo
   for (StripeId stripe = 1; stripe < 300; ++stripe) ASSERT_TRUE(is_success(store.verify(make_test_piece(stripe, 1))));
 }
 
+TEST(SparseFile, LargePiecesReuseTheSpaceOfSmallOnesIfTheFileSystemCannotPunchHoles) {
+  SimulatedStore store(kGiB);
+  store.quota = {.max_block_count = kGiB / kBlockSize, .can_discard = false};
+  ASSERT_TRUE(is_success(store.reopen()));
+  std::vector<PieceKey> keys;
+  for (StripeId stripe = 1000; stripe < 1128; ++stripe) {
+    const TestPiece piece = make_test_piece(stripe, 8);
+    ASSERT_TRUE(is_success(store.write(piece)));
+    if (stripe % 2 == 0) keys.push_back(piece.key);
+  }
+  ASSERT_TRUE(is_success(store.run(store->delete_pieces(keys))));
+  store.quota->max_block_count = store.quota->allocated_blocks.size() + kMiB / kBlockSize;  // For the journal.
+  for (StripeId stripe = 1; stripe <= 14; ++stripe) ASSERT_TRUE(is_success(store.write(make_test_piece(stripe, 32))));
+  EXPECT_FALSE(store->get_statistics().can_discard);
+  ASSERT_TRUE(is_success(store.reopen()));
+  for (StripeId stripe = 1; stripe <= 14; ++stripe) ASSERT_TRUE(is_success(store.verify(make_test_piece(stripe, 32))));
+}
+
 // The rounds take several times the blocks that the journal reserves, and stay within its first lap.
 TEST(SparseFile, AFullFileSystemDelaysNoCommitAndDeletionsMakeSpace) {
   SimulatedStore store(kGiB);

@@ -57,6 +57,14 @@ TEST_P(LaggingCandidateTest, ItHandsOverIfOnlyItsLogCanWin) {
   EXPECT_TRUE(cluster_.wait_for_leader(4s, term).has_value());
 }
 
+TEST_P(LaggingCandidateTest, TheLeadersStatusNamesItUntilItHasAppliedItsLog) {
+  const auto status = cluster_.get_status(leader_);
+  ASSERT_EQ(status->backlogged_replica_ids_size(), 1);
+  EXPECT_EQ(status->backlogged_replica_ids(0), get_initial_replica_id(follower_));
+  cluster_.get_simulator().run_for(1min);
+  EXPECT_EQ(cluster_.get_status(leader_)->backlogged_replica_ids_size(), 0);
+}
+
 TEST_P(LaggingCandidateTest, ATransferToItIsRefused) {
   cluster_.get_simulator().run_for(12s);
   EXPECT_EQ(cluster_.transfer_leadership(leader_, get_initial_replica_id(follower_)).get_code(),

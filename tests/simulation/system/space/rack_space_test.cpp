@@ -159,8 +159,8 @@ TEST(RackSpaceTest, AServerInAThirdRackDoesNotLowerTheCapacity) {
   fixture.expect_contents();
 }
 
-// Expected to fail (E83). The pinned stripes fit no group within the limit.
-TEST(RackSpaceKnownIssueTest, ARackLimitIsMetAlthoughABackupPinsWiderStripes) {
+// The pinned stripes fit no group within the limit.
+TEST(RackSpaceTest, ARackLimitIsMetAlthoughABackupPinsWiderStripes) {
   SimulatedClusterOptions options = make_options(20, 4);
   options.drive_size = 16 * kMiB;
   options.settings.erase("layout.parity_pieces");
@@ -173,9 +173,14 @@ TEST(RackSpaceKnownIssueTest, ARackLimitIsMetAlthoughABackupPinsWiderStripes) {
   ASSERT_TRUE(fixture.cluster.run(client, back_up).is_ok());
   ASSERT_EQ(fixture.set_setting(kLimitKey, "2").get_message(), "");
   fixture.run_for(5s);
-  const bool is_healthy = fixture.cluster.wait_until_healthy(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_healthy), "is_healthy");
+  ASSERT_TRUE(fixture.cluster.wait_until_healthy(40s));
+  EXPECT_GT(fixture.cluster.get_status()->misplaced_pinned_count(), 0);
+  for (const ServerId id : fixture.list_rack_of(0)) fixture.cluster.crash_server(id);
+  fixture.expect_contents();
+  for (const ServerId id : fixture.list_rack_of(0)) fixture.cluster.start_server(id);
   ASSERT_TRUE(fixture.cluster.run(client, back_up).is_ok());
+  EXPECT_TRUE(
+      fixture.cluster.wait_for_status([](const auto& status) { return status.misplaced_pinned_count() == 0; }, 1min));
   EXPECT_TRUE(fixture.cluster.wait_until_healthy(1min));
 }
 

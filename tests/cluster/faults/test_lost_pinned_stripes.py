@@ -1,10 +1,8 @@
-"""Open bugs of metadata recovery."""
+"""The status after the loss of stripes that a backup pins."""
 
 import json
-import time
 
 from harness import make_data, wait_until
-from known_issue import expect_known_failure, mark_known_issue
 from test_metadata_recovery import MANAGER, back_up, list_replica_stores
 
 
@@ -17,17 +15,6 @@ def list_unavailable_paths(cluster):
     return [file["path"] for file in report["affected_files"] if file["unavailable_stripes"]]
 
 
-def poll_condition(predicate, timeout):
-    """Returns once `predicate` holds or `timeout` seconds have passed."""
-    deadline = time.monotonic() + timeout
-    while not predicate() and time.monotonic() < deadline:
-        time.sleep(0.2)
-
-
-@mark_known_issue(
-    "after the loss of stripes that a backup pins, deleting the files that fsck names does not restore health",
-    is_race=True,
-)
 def test_deleting_the_unavailable_files_restores_health_although_pinned_stripes_are_lost(prepare_cluster):
     cluster = prepare_cluster()
     settings = ["metadata.shards=1", "rebuild.grace_period=3s", "compaction.quiet_period=1h"]
@@ -52,6 +39,4 @@ def test_deleting_the_unavailable_files_restores_health_although_pinned_stripes_
     for path in list_unavailable_paths(cluster):
         (mount / path.lstrip("/")).unlink()
     wait_until(lambda: not list_unavailable_paths(cluster), timeout=20)
-    poll_condition(lambda: cluster.get_status()["health"] == "healthy", timeout=20)
-    with expect_known_failure():
-        assert cluster.get_status()["health"] == "healthy"
+    wait_until(lambda: cluster.get_status()["health"] == "healthy")

@@ -1,0 +1,9 @@
+# Writes to sparse drives took the reserve while servers were absent (E165)
+
+- **Found by** a tester of release 0.5.2 (a model), as a lead.
+- **Symptom.** With two of seven servers down or out, `df` rose from 157 to 220 MiB. What was written then left no space to rebuild two losses after their return.
+- **Cause.** The bound that the file system below the drives sets reserved space only for the losses that remained to be tolerated.
+- **Fix.** New stripes also leave the reserve that they need once the absent domains have returned.
+- **Cost.** None on allocated drives.
+- **Limit.** `df` still rises to 171 MiB there. That is what the whole cluster can take: with all servers up, `df` shows only the survivors' space.
+- **Test.** `test_writes_to_sparse_drives_leave_the_reserve_while_servers_are_absent`.
