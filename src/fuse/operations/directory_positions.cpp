@@ -19,15 +19,18 @@ void NameDigest::add_name(std::string_view name) {
 }
 
 uint64_t DirectoryPositions::add_name(std::string_view name, NameChunkPool& pool) {
+  if (get_ordered_count() == 0 || get_ordered_name(get_ordered_count() - 1) < name) {
+    last_chunk_.add_name(name);
+    NameDigest digest;
+    digest.add_name(name);
+    if (digest.hash % kMeanChunkNameCount == 0 || last_chunk_.name_ends.size() == kMaxChunkNameCount)
+      add_full_chunk(pool.share_chunk(std::exchange(last_chunk_, {})));
+    return get_last_position();
+  }
   const auto indexes = std::views::iota(size_t{0}, get_ordered_count());
   const size_t index =
       std::ranges::lower_bound(indexes, name, {}, [this](size_t other) { return get_ordered_name(other); }) -
       indexes.begin();
-  if (index == get_ordered_count()) {
-    last_chunk_.add_name(name);
-    if (last_chunk_.name_ends.size() == kNamesPerChunk)
-      full_chunks_.push_back(pool.share_chunk(std::exchange(last_chunk_, {})));
-  }
   if (get_ordered_name(index) == name) return kFirstPosition + skipped_count_ + index;
 
   if (const auto inserted = inserted_positions_.find(name); inserted != inserted_positions_.end()) {
@@ -67,10 +70,19 @@ void DirectoryPositions::restore_first_names(std::vector<std::string> names) {
     recovered_names_.try_emplace(kFirstPosition + index, std::move(names[index]));
 }
 
+void DirectoryPositions::add_full_chunk(std::shared_ptr<const NameChunk> chunk) {
+  chunk_begins_.push_back(chunk_begins_.back() + chunk->name_ends.size());
+  full_chunks_.push_back(std::move(chunk));
+}
+
+size_t DirectoryPositions::find_chunk(size_t index) const {
+  return std::ranges::upper_bound(chunk_begins_, index) - chunk_begins_.begin() - 1;
+}
+
 std::string_view DirectoryPositions::get_ordered_name(size_t index) const {
-  const size_t chunk_index = index / kNamesPerChunk;
+  const size_t chunk_index = find_chunk(index);
   return (chunk_index < full_chunks_.size() ? *full_chunks_[chunk_index] : last_chunk_)
-      .get_name(index % kNamesPerChunk);
+      .get_name(index - chunk_begins_[chunk_index]);
 }
 
 }  // namespace dcfs::fuse

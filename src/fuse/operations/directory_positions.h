@@ -48,13 +48,19 @@ class DirectoryPositions {
   friend class StateSerializer;
 
   static constexpr uint64_t kFirstInsertedPosition = uint64_t{1} << 48;
-  static constexpr size_t kNamesPerChunk = 64;
+  // A hash of its last name ends a chunk, so an added or removed name changes only the chunks near it.
+  static constexpr size_t kMeanChunkNameCount = 64;
+  static constexpr size_t kMaxChunkNameCount = 4 * kMeanChunkNameCount;
 
-  size_t get_ordered_count() const { return full_chunks_.size() * kNamesPerChunk + last_chunk_.name_ends.size(); }
+  void add_full_chunk(std::shared_ptr<const NameChunk> chunk);
+  // Returns the index in `full_chunks_` of the chunk with the name `index`, or their count for `last_chunk_`.
+  size_t find_chunk(size_t index) const;
+  size_t get_ordered_count() const { return chunk_begins_.back() + last_chunk_.name_ends.size(); }
   std::string_view get_ordered_name(size_t index) const;
 
   std::vector<std::shared_ptr<const NameChunk>> full_chunks_;
   NameChunk last_chunk_;
+  std::vector<size_t> chunk_begins_{0};  // The index of the first name of each full chunk, and then of the last chunk.
   NameDigest digest_;
   uint64_t skipped_count_ = 0;  // At the start of both ranges of positions.
   std::map<uint64_t, std::string> recovered_names_;

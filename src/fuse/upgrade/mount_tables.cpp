@@ -319,20 +319,36 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
   // Adding the names in the order of their positions reproduces those positions. In version 1, `names` also has those
   // of the full chunks.
   void transfer_positions(DirectoryPositions& positions, NameChunkPool& pool) {
+    size_t chunk_count = positions.chunk_begins_.back() / kSavedChunkNameCount;
     std::vector<std::string> names;
-    names.reserve(positions.last_chunk_.name_ends.size() + positions.inserted_names_.size());
-    for (size_t index = 0; index < positions.last_chunk_.name_ends.size(); ++index) {
-      names.emplace_back(positions.last_chunk_.get_name(index));
-    }
+    for (size_t index = chunk_count * kSavedChunkNameCount; index < positions.get_ordered_count(); ++index)
+      names.emplace_back(positions.get_ordered_name(index));
     names.insert(names.end(), positions.inserted_names_.begin(), positions.inserted_names_.end());
     transfer(names, positions.skipped_count_, positions.recovered_names_, [&] {
-      size_t chunk_count = positions.full_chunks_.size();
       transfer(chunk_count);
-      positions.full_chunks_.resize(chunk_count);
-      for (std::shared_ptr<const NameChunk>& chunk : positions.full_chunks_) transfer_chunk(chunk, pool);
+      for (size_t index = 0; index < chunk_count; ++index) {
+        auto chunk = is_loading() ? nullptr : make_saved_chunk(positions, index * kSavedChunkNameCount, pool);
+        transfer_chunk(chunk, pool);
+        if (is_loading()) positions.add_full_chunk(std::move(chunk));
+      }
     });
     if (!is_loading()) return;
     for (const std::string& name : names) positions.add_name(name, pool);
+  }
+
+  // Returns a chunk with the names from the index `begin` on, which must all be in full chunks.
+  std::shared_ptr<const NameChunk> make_saved_chunk(const DirectoryPositions& positions, size_t begin,
+                                                    NameChunkPool& pool) {
+    const size_t end = begin + kSavedChunkNameCount;
+    const size_t first_index = positions.find_chunk(begin);
+    std::vector<const NameChunk*> sources;
+    for (size_t index = first_index; positions.chunk_begins_[index] < end; ++index)
+      sources.push_back(positions.full_chunks_[index].get());
+    auto& saved = saved_chunks_[{std::move(sources), begin - positions.chunk_begins_[first_index]}];
+    if (saved) return saved;
+    NameChunk chunk;
+    for (size_t index = begin; index < end; ++index) chunk.add_name(positions.get_ordered_name(index));
+    return saved = pool.share_chunk(std::move(chunk));
   }
 
   // Only the first stream with a chunk has its names, and the others have its index.
@@ -347,6 +363,10 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     chunk = chunks_.at(index);
   }
 
+  static constexpr size_t kSavedChunkNameCount = 64;  // Part of the format.
+
+  // By the chunks that have their names, and the index of their first name in the first of those.
+  std::map<std::pair<std::vector<const NameChunk*>, size_t>, std::shared_ptr<const NameChunk>> saved_chunks_;
   std::vector<std::shared_ptr<const NameChunk>> chunks_;
   std::unordered_map<const NameChunk*, size_t> chunk_indexes_;
 };

@@ -23,6 +23,7 @@ from system_calls import (
 from test_limits import check_memory_of_listings
 from test_mapping_races import get_lease_after_write_backs, repeat_in_child, requires_x86_64
 from test_mappings import repeat_for
+from test_mount_upgrade import upgrade_mount
 
 pytestmark = requires_root
 
@@ -129,6 +130,6 @@ def test_utimes_keeps_a_write_lease_on_a_mount_that_cannot_trace(cluster):
         assert run_in_child(lambda: get_lease_after_write_backs(path)) == fcntl.F_WRLCK
 
 
-@mark_known_issue("streams share their names only up to the first one that differs", is_race=True)
-def test_listings_of_a_changing_directory_stay_within_the_memory_limit(cluster):
-    check_memory_of_listings(cluster, is_directory_changing=True, result_context=expect_known_failure)
+@mark_known_issue("an upgrade saves the names of streams in chunks of a fixed count", is_race=True)
+def test_listings_of_a_changing_directory_stay_within_the_memory_limit_in_an_upgrade(cluster):
+    check_memory_of_listings(cluster, True, result_context=expect_known_failure, replace_program=upgrade_mount)

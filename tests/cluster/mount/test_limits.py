@@ -153,7 +153,9 @@ def test_a_mount_that_can_start_no_thread_follows_another_mount(cluster):
         assert reader.read() == b"data"
 
 
-def check_memory_of_listings(cluster, is_directory_changing, result_context=contextlib.nullcontext):
+def check_memory_of_listings(
+    cluster, is_directory_changing, result_context=contextlib.nullcontext, replace_program=lambda mount: None
+):
     mount, is_within_limit = mount_with_small_memory(cluster)
     run_in_children(lambda child: [os.mknod(mount / f"{child}-{i:0250}") for i in range(250)], [[c] for c in range(8)])
     with contextlib.ExitStack() as stack:
@@ -163,12 +165,17 @@ def check_memory_of_listings(cluster, is_directory_changing, result_context=cont
             stream = stack.enter_context(os.scandir(mount))
             for _ in range(2000):
                 next(stream)
+        replace_program(mount)
         with result_context():
             assert is_within_limit()
 
 
 def test_listings_stay_within_the_memory_limit(cluster):
     check_memory_of_listings(cluster, is_directory_changing=False)
+
+
+def test_listings_of_a_changing_directory_stay_within_the_memory_limit(cluster):
+    check_memory_of_listings(cluster, is_directory_changing=True)
 
 
 @pytest.mark.skipif(KERNEL_VERSION < [6, 18], reason="needs FUSE_NOTIFY_PRUNE")

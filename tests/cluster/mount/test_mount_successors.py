@@ -16,7 +16,7 @@ import pytest
 from harness import MIB, Cluster, run_command, run_dcfs, wait_until
 from system_calls import expect_errno, open_descriptor, requires_root
 from test_credentials import mount_as_team
-from test_mount_restart import crash_and_restart, kill_mount, read_mount_log
+from test_mount_restart import crash_and_restart, kill_mount, read_entries, read_mount_log
 from test_mount_upgrade import is_locked, upgrade_mount
 
 for_each_successor = pytest.mark.parametrize("replace_program", [upgrade_mount, crash_and_restart])
@@ -158,6 +158,26 @@ def test_a_read_only_credential_can_fence_the_requests_of_a_crashed_mount(cluste
         for server_id in leaders:
             cluster.signal_server(server_id, signal.SIGCONT)
         assert call.exception(timeout=15).errno in (errno.EIO, errno.EROFS)
+
+
+def test_each_position_of_streams_with_different_names_outlasts_upgrades(cluster):
+    mount = cluster.mount()
+    for index in range(500):
+        os.mknod(mount / f"{2 * index:0250}")
+    with contextlib.ExitStack() as stack:
+        streams = {}
+        for index in range(3):
+            os.mknod(mount / f"{300 * index + 1:0250}")
+            directory = stack.enter_context(open_descriptor(mount, os.O_RDONLY))
+            streams[directory] = [read_entries(directory) for _ in range(170)]
+        all_names = sorted(os.listdir(bytes(mount)))
+        for _ in range(2):
+            upgrade_mount(mount)
+            for directory, replies in streams.items():
+                for names, position in (reply for reply in replies if reply[0]):
+                    os.lseek(directory, position, os.SEEK_SET)
+                    expected = all_names[all_names.index(names[-1]) + 1 :][:1]
+                    assert read_entries(directory)[0][:1] == expected
 
 
 def test_an_upgrade_saves_the_names_of_equal_directory_streams_once(cluster):
