@@ -106,6 +106,12 @@ def sample_counters(recording: Recording, port: str, stopped: threading.Event) -
         for server, paths in schedstat_paths.items():
             with suppress(OSError):
                 counters["run_queue", server] = fmean(int(path.read_text().split()[1]) for path in paths) / 1e9
+        counters["steal", 0] = int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+        # A new leader of the manager lacks the drive counters of servers that have not sent it a heartbeat yet.
+        if recording.counters:
+            for key, previous_value in recording.counters[-1].items():
+                if key[0].startswith(("read ", "written ", "all")):
+                    counters[key] = max(counters[key], previous_value)
         recording.counters.append(counters)
         recording.times.append(moment - COUNTER_AGE_SECONDS)
 
@@ -265,11 +271,27 @@ class Analysis:
             f"r(finish) {correlation(work, list(finish_times.values())):.2f}",
         )
 
+    def print_busiest_drives(self) -> None:
+        """Prints the drive time by class, of all survivors and of the two busiest in the rebuild's last fifth."""
+        begin, end = self.get_interval("rebuild")
+        tail = end - (end - begin) / 5, end
+        ranking = sorted(self.survivors, key=lambda server: -self.get_drive_percent(ALL_TRAFFIC, [server], *tail))
+        classes = (REBUILD_TRAFFIC, ("read client_read",), ("read read_ahead",), CLIENT_WRITES)
+        print("disk % rebuild/read/restore/save: whole, last fifth")
+        for label, servers in (("mean", self.survivors), *((f"#{server}", [server]) for server in ranking[:2])):
+            rows = [
+                join_numbers(self.get_drive_percent(names, servers, *interval) for names in classes)
+                for interval in ((begin, end), tail)
+            ]
+            print(label, *rows)
+
     def format_latency_bounds(self, operation: str) -> str:
         """Returns the upper bounds, in ms, of the histogram buckets of p50 and p99 from the loss on."""
         bounds = sorted(bound for name, bound in self.recording.counters[-1] if name == operation)
         end = self.recording.times[-1]
         counts = [self.recording.get_increase([operation], bound, self.loss_time, end) for bound in bounds]
+        if not counts or counts[-1] <= 0 or counts != sorted(counts):
+            return f"{operation} unknown"  # The histograms restart with a new leader of the manager.
         indexes = [bisect.bisect_left(counts, quantile * counts[-1]) for quantile in (0.5, 0.99)]
         return f"{operation} " + "/".join(f"{1000 * bounds[index]:g}" for index in indexes)
 
@@ -277,10 +299,12 @@ class Analysis:
         recording, report = self.recording, self.report
         find_time = recording.find_message_time
         missed = [f"{entry['name']} {entry['value']:.2f}" for entry in report["conditions"] if not entry["met"]]
+        begin, end = self.get_interval("healthy")[0], self.get_interval("rebuild")[1]
         print(
             f"{report['servers']}x{report['drives_per_server']} valid {report['valid']} {missed}",
             f"startup {find_time('accepts writes') - find_time('^start'):.0f}",
             f"total {find_time('^exit') - find_time('^start'):.0f}",
+            f"stolen cores {recording.get_increase(['steal'], 0, begin, end) / (end - begin):.1f}",
         )
         down_time = find_time(rf"server {report['lost_servers'][0]}\b.*\bdown")
         spare_bandwidth = self.bandwidth * report["servers"] * (1 - report["read_load"])
@@ -309,6 +333,7 @@ class Analysis:
         ):
             self.print_phase(label, names, *self.get_interval(phase))
         self.print_rebuild()
+        self.print_busiest_drives()
         print(
             "read ms p50/p99",
             *(
