@@ -1,16 +1,21 @@
-# SQLite and LMDB lose commits after a crash of their mount (L121, open)
+# SQLite and LMDB lost commits after a crash of their mount (L121)
 
 - **Found by** a tester (a model), on real processes, shortly before release 0.5.2. Release 0.5.1 has it too.
 - **Symptom.** A job commits rows 0 and 1 in WAL mode with `synchronous=FULL`, and stays connected. Its mount is killed and restarts, or is paused for 4 s while another mount reads the files.
   A new connection sees only row 0, and its commit overwrites row 1. No call fails. LMDB lost a key in the same way.
 - **Cause.** Both keep an index of their commits in a mapped file that they never sync, and a shared lock on it says that the index is current. The mount loses the dirty pages, so the file goes back to an earlier, valid state.
-  Only the old descriptors fail. Their lock stays, so the new connection trusts the index instead of rebuilding it.
-- **No fix has been attempted.** The options, from reading:
+  Only the old descriptors failed. Their lock stayed, so the new connection trusted the index instead of rebuilding it.
+- **Fix.** If a session may have lost stores to a file on which it has a lock, the shard revokes the locks of all sessions on that file before anybody can read it (`metadata/leader/revocation`).
 
-| Option | Covers |
+| Problem | Solution |
 | --- | --- |
-| End the locks of a file whose stores were lost, as lost locks | Connections on that mount. One on another mount has its own lock, and still trusts the index. |
-| Fail each open and page read of that file, on all mounts, until the failed descriptors with locks are closed | All connections. The shard must store that state, and a paused mount cannot report it in time, so it must follow from the fence of a write lease. |
-| [Refuse writable mappings by default](../read-only-mappings.md) | Default mounts, on which these programs then get `ENODEV` |
+| A paused or dead mount cannot report its stores, and a new field in the log needs a feature level | The order of a lease for a mapping is a multiple of 2^20. A mount with a lock reads writable pages only under such a lease. |
+| A restarted mount still has its lease | It reports the loss, and releases no lease or lock of the file until the shard has answered. The restart log has the pending report. |
+| The other holders are alive | Their renewals wait until their sessions have expired, so the existing revocation applies, also to earlier clients. |
+| A connection finds the old lock, and sets its own in a second call | The leader remembers the first answer, and fails the second call (`store_loss_table`). |
 
-- **Test.** `test_a_commit_in_wal_mode_outlasts_a_crash_of_its_mount`, an expected failure.
+- **Cost.** The shard cannot tell whether the pages were dirty, so the locks also end if they were clean. Each mount with a lock on the file waits up to 3 s for that shard. The first fault in a locked file that the mount has written needs another grant.
+- **Not covered.** Stores by a mount that has no lock on the file, also if it has released it after a `close` that timed out. A fault during a punch on the same mount, until the next lock request.
+  A failover after the revocation and before the second call of such a connection. An old holder can still use a page that a new connection on its mount has loaded ([L7](store-after-lost-lock.md)).
+- **Rejected.** Writing the pages back at each unlock would keep SQLite's index, but LMDB makes no call after its stores.
+- **Tests.** `tests/cluster/mount/test_lost_stores.py`, `LostStoreTest` and `LostStoreFailoverTest`.

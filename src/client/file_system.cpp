@@ -1,6 +1,7 @@
 #include "client/file_system.h"
 
 #include "client/file/complete_file.h"
+#include "client/file/file_leases.h"
 #include "client/file/file_pages.h"
 #include "client/file/file_reader.h"
 #include "client/file/file_write.h"
@@ -53,11 +54,11 @@ struct FileSystem::Components : client::SessionObserver {
         sessions(cluster, *this, options.host_name, options.io_timeout_extension),
         metadata_cache(sessions, get_memory_share(options, kMetadataCacheShare)),
         metadata(sessions, metadata_cache),
-        locks(sessions),
+        locks(sessions, [this](InodeId inode) { files.handle_lock_loss(inode); }),
         stripe_ids(sessions),
         write_scheduler(stripe_writer, space_credit, stripe_ids, sessions, get_memory_share(options, kWriteShare)),
         reader(stripe_reader, metadata, metadata_cache, get_memory_share(options, kDataCacheShare)),
-        files({sessions, metadata, stripe_ids, write_scheduler}) {
+        files({sessions, metadata, stripe_ids, write_scheduler}, locks) {
     cluster.set_io_timeout_extension(options.io_timeout_extension);
     stripe_reader.set_credential_check([this] { return sessions.check_credential(); });
   }
@@ -117,6 +118,7 @@ struct FileSystem::Components : client::SessionObserver {
   // The lock may guard mapped pages whose lease has expired.
   Task<> prepare_pages_for_lock(InodeId inode) {
     files.get_pages().record_lock(inode, [this, shard = get_owner_shard(inode)] { return locks.has_owners(shard); });
+    if (const auto file = files.find_file(inode)) client::invalidate_pages_without_mapping_lease(*file);
     return files.get_pages().wait_for_invalidations(inode);
   }
 
@@ -156,7 +158,7 @@ Task<Status> FileSystem::connect(Duration timeout) {
 
 Task<Status> FileSystem::disconnect() {
   const Status sync_status = co_await components_->files.sync_all();
-  const Status close_status = co_await components_->sessions.close_all();
+  const Status close_status = co_await components_->sessions.close_all(/*may_have_lost_writes=*/!sync_status.is_ok());
   co_await components_->space_credit.return_spare_credit();
   co_return sync_status.is_ok() ? close_status : sync_status;
 }
@@ -198,9 +200,12 @@ void FileSystem::recover_from_crash(const KernelState& kernel) {
   client::recover_from_crash(components_->get_tables(), kernel);
 }
 
-void FileSystem::record_crash_loss(InodeId inode) {
+void FileSystem::record_crash_loss(InodeId inode, bool is_write_back) {
   components_->statistics.record_crash_loss();
-  if (const auto file = components_->files.find_file(inode)) client::record_crash_loss(*file);
+  const auto file = components_->files.find_file(inode);
+  if (!file) return;
+  if (is_write_back) file->record_write_back();
+  client::record_crash_loss(*file);
 }
 
 Task<> FileSystem::wait_for_previous_mutations() {

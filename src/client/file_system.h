@@ -75,7 +75,7 @@ class FileSystem {
   // Like restore_state(), from that log. Fails the handles of each file that had uncommitted writes.
   void recover_from_crash(const KernelState& kernel);
   // Fails those of a further file.
-  void record_crash_loss(InodeId inode);
+  void record_crash_loss(InodeId inode, bool is_write_back);
   // Waits until no change by the crashed process can take effect any more.
   Task<> wait_for_previous_mutations();
 

@@ -29,6 +29,13 @@ Task<Status> acquire_lease(OpenFile& file, Range range, LeasePurpose purpose, Ti
   co_return Status();
 }
 
+// The shard must know of the stores that a lock may vouch for. A new grant would wait behind the clients that wait for
+// a LeasePin.
+bool needs_mapping_grant(const OpenFile& file, Range range, LeasePurpose purpose) {
+  return purpose == LeasePurpose::kMapping && !file.leases.get_mapping_ranges().covers(range) &&
+         file.locks.is_locked(file.inode) && file.recall_mutex.get_used_units() == 0;
+}
+
 }  // namespace
 
 void adopt_lease(OpenFile& file, const proto::LeaseOrder& order, const proto::Attributes& attributes) {
@@ -47,7 +54,8 @@ Task<Status> wait_until_writable(OpenFile& file, Range range, LeasePurpose purpo
       DCFS_CO_RETURN_IF_ERROR(co_await file.check_recovery());
     } else if (file.range_locks.contains(is_conflicting)) {
       co_await file.range_locks.wait_for_existing(is_conflicting);
-    } else if (!file.leases.covers(range) || file.leases.needs_new_grant(range, purpose)) {
+    } else if (!file.leases.covers(range) || file.leases.needs_new_grant(range, purpose) ||
+               needs_mapping_grant(file, range, purpose)) {
       DCFS_CO_RETURN_IF_ERROR(co_await acquire_lease(file, range, purpose, start_time));
     } else if (purpose == LeasePurpose::kWriting && file.leases.needs_execution_check()) {
       DCFS_CO_RETURN_IF_ERROR(co_await file.leases.check_not_executed(kOperationTimeout));
@@ -67,6 +75,16 @@ Task<Result<Range>> lease_for_read(OpenFile& file, Range range, LeasePurpose pur
     const Range extended{std::min(leased.begin, align_down(size, kBlockSize)), kWholeFile.end};
     if (leased.end <= size || (leased.begin == extended.begin && leased.end == extended.end)) co_return leased;
     leased = extended;
+  }
+}
+
+void invalidate_pages_without_mapping_lease(OpenFile& file) {
+  if (!file.locks.is_locked(file.inode)) return;
+  const RangeSet& pages = file.get_possibly_dirty_pages();
+  for (Range run = pages.find_run(pages.find_next_begin(0)); !run.is_empty();
+       run = pages.find_run(pages.find_next_begin(run.end))) {
+    if (!file.leases.get_mapping_ranges().covers(run))
+      file.pages.start_invalidation(file.inode, run, LeaseKind::kWrite);
   }
 }
 
@@ -109,6 +127,7 @@ Task<> release_recalled_leases(OpenFile& file, proto::Recall recall) {
   }
   // Writes that are lost no longer need the lease, and the pipeline has reported them to the handles.
   if (file.pipeline.overlaps(range)) std::ignore = co_await file.pipeline.flush(/*may_time_out=*/false);
+  std::ignore = co_await file.locks.wait_for_store_loss_report(file.inode, /*may_time_out=*/false);
   if (file.size_watch.is_started()) recall.set_watch_listing(file.session.get_next_listing_number());
   recall.set_is_executed(file.is_executed());
   if (incarnation == file.session.get_incarnation()) file.session.release_lease(recall);
@@ -125,6 +144,7 @@ Task<> release_unused_leases(OpenFile& file) {
   }
   if (file.handles.has_open_handle_with(&OpenFlags::is_writable)) co_return;
   if (file.range_locks.contains(is_any_range_lock) || file.leases.is_acquiring() || has_leased_pages()) co_return;
+  if (file.locks.is_reporting_store_loss(file.inode)) co_return;
   const auto order = file.leases.release_all();
   if (!order || (file.pipeline.is_empty() && file.context.metadata.try_queue_release(file.inode, *order))) co_return;
   file.pipeline.seal_and_release(*order);

@@ -11,6 +11,8 @@ void adopt_lease(OpenFile& file, const proto::LeaseOrder& order, const proto::At
 Task<Status> wait_until_writable(OpenFile& file, Range range, LeasePurpose purpose = LeasePurpose::kWriting);
 // Like wait_until_writable(), for all that a read of `range` depends on. Returns the leased range.
 Task<Result<Range>> lease_for_read(OpenFile& file, Range range, LeasePurpose purpose = LeasePurpose::kReading);
+// If the file is locked, starts to drop the writable pages whose lease was not granted for a mapping.
+void invalidate_pages_without_mapping_lease(OpenFile& file);
 
 Task<> release_recalled_leases(OpenFile& file, proto::Recall recall);
 // After a close: starts to commit and to release the write leases, unless another handle needs them.

@@ -125,7 +125,7 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
 // A recall waits for this, so it waits for no lease or hold, and for the shard only if another client has run the file.
 // The commit fails if the lease was revoked.
 Task<Status> write_back_pages(OpenFile& file, uint64_t offset, Buffer data) {
-  file.has_write_backs = true;
+  file.record_write_back();
   Result<WriteReservation> reservation = co_await file.store_credit.reserve_for_write_back(file.session, data.size());
   if (file.leases.needs_execution_check()) {
     if (Status status = co_await file.leases.check_not_executed(timeouts::kSessionTerm); !status.is_ok())

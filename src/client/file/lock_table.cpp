@@ -20,7 +20,8 @@ Task<LockTable::LockResult> LockTable::set_lock(proto::SetLock::Request request)
   const TimePoint start_time = get_time();
   const OwnerKey key{request.inode_id(), request.lock().owner(), request.lock().is_flock()};
   DCFS_CO_RETURN_IF_ERROR(co_await session.wait_until_valid(start_time + kOperationTimeout));
-  while (owners_.contains(key) && owners_.at(key).running_release_count > 0) {
+  while (is_reporting_store_loss(request.inode_id()) ||
+         (owners_.contains(key) && owners_.at(key).running_release_count > 0)) {
     DCFS_CO_RETURN_IF_ERROR(session.check_reachable(start_time));
     co_await request_finished_.wait_until(get_time() + timeouts::kProgressCheckInterval);
   }
@@ -101,6 +102,8 @@ bool LockTable::has_owners(ShardId shard) const {
   return entry != owners_.end() && get_owner_shard(std::get<0>(entry->first)) == shard;
 }
 
+bool LockTable::is_locked(InodeId inode) const { return !list_owners(inode).empty(); }
+
 std::vector<proto::LockWaitChain> LockTable::list_wait_chains(ShardId shard) const {
   if (waits_.get_chains().empty()) return {};
   std::set<uint64_t> holders;
@@ -144,11 +147,19 @@ Task<Status> LockTable::wait_for_release(InodeId inode, Future<Status> result) {
 }
 
 Task<> LockTable::run_release(OwnerKey key, Future<Status> result) {
-  const auto [inode, owner, is_flock] = key;
   OwnerLocks& locks = owners_.at(key);
-  while (locks.running_request_count > 0) co_await request_finished_.wait();
+  while (locks.running_request_count > 0 || is_reporting_store_loss(std::get<0>(key)))
+    co_await request_finished_.wait();
   locks.ranges.clear();
   lost_locks_.erase(key);
+  result.set(co_await send_release(key));
+  locks.may_have_other_locks = false;
+  --locks.running_release_count;
+  finish_request(key);
+}
+
+Task<Status> LockTable::send_release(OwnerKey key) {
+  const auto [inode, owner, is_flock] = key;
   proto::SetLock::Request request;
   request.set_inode_id(inode);
   proto::FileLock& lock = *request.mutable_lock();
@@ -157,10 +168,50 @@ Task<> LockTable::run_release(OwnerKey key, Future<Status> result) {
   lock.set_owner(owner);
   lock.set_is_flock(is_flock);
   const auto response = co_await sessions_.get_session(inode).mutate<proto::SetLock>(std::move(request), kNoTimeout);
-  result.set(response.get_code() == ErrorCode::kSessionClosed ? Status() : response.get_status());
-  locks.may_have_other_locks = false;
-  --locks.running_release_count;
-  finish_request(key);
+  co_return response.get_code() == ErrorCode::kSessionClosed ? Status() : response.get_status();
+}
+
+void LockTable::report_store_loss(InodeId inode) {
+  if (!is_locked(inode) || !reporting_inodes_.insert(inode).second) return;
+  sessions_.get_restart_log().put({RestartRecord::kStoreLoss, {inode}});
+  tasks_.spawn(run_store_loss_report(inode));
+}
+
+Task<> LockTable::run_store_loss_report(InodeId inode) {
+  ShardSession& session = sessions_.get_session(inode);
+  proto::SetLock::Request request;
+  request.set_inode_id(inode);
+  request.set_test_only(true);
+  request.set_has_lost_stores(true);
+  const auto response = co_await session.query<proto::SetLock>(std::move(request), kNoTimeout);
+  if (response.is_ok() && response->is_store_loss_handled()) {
+    // The session has expired before the revocation. After a failure it is closed, and so has no locks.
+    std::ignore = co_await session.wait_until_valid(get_time() + kNoTimeout);
+  } else {
+    co_await abandon_locks(inode);
+  }
+  sessions_.get_restart_log().erase({RestartRecord::kStoreLoss, {inode}});
+  reporting_inodes_.erase(inode);
+  request_finished_.notify_all();
+}
+
+Task<> LockTable::abandon_locks(InodeId inode) {
+  const auto has_request = [](const auto& entry) { return entry.second.running_request_count > 0; };
+  while (std::ranges::any_of(list_owners(inode), has_request)) co_await request_finished_.wait();
+  if (drop_inode(inode)) on_loss_(inode);
+  std::vector<Task<Status>> releases;
+  for (const auto& [key, locks] : list_owners(inode)) releases.push_back(send_release(key));
+  // The close of each owner repeats its release.
+  std::ignore = co_await when_all(std::move(releases));
+}
+
+Task<Status> LockTable::wait_for_store_loss_report(InodeId inode, bool may_time_out) {
+  const TimePoint start_time = get_time();
+  while (is_reporting_store_loss(inode)) {
+    if (may_time_out) DCFS_CO_RETURN_IF_ERROR(sessions_.get_session(inode).check_reachable(start_time));
+    co_await request_finished_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  }
+  co_return Status();
 }
 
 void LockTable::finish_request(const OwnerKey& key) {

@@ -2,6 +2,8 @@
 
 #include <map>
 #include <optional>
+#include <ranges>
+#include <set>
 #include <tuple>
 #include <vector>
 
@@ -15,7 +17,9 @@ namespace dcfs::client {
 // Sets advisory locks, and remembers which ones this client may hold and which ones it has lost.
 class LockTable {
  public:
-  explicit LockTable(SessionTable& sessions) : sessions_(sessions) {}
+  // `on_loss` gets each inode whose locks this table has ended by itself.
+  LockTable(SessionTable& sessions, std::function<void(InodeId)> on_loss)
+      : sessions_(sessions), on_loss_(std::move(on_loss)) {}
 
   // Fails for an owner that has lost a lock on the inode.
   Task<Result<proto::SetLock::Response>> set_lock(proto::SetLock::Request request);
@@ -23,6 +27,8 @@ class LockTable {
   Task<Status> wait_for_process_lock(proto::SetLock::Request request, std::function<bool()> is_interrupted);
   // True if a lock on `shard` is held or requested.
   bool has_owners(ShardId shard) const;
+  // The same for one inode.
+  bool is_locked(InodeId inode) const;
   // Returns those whose owner holds a record lock on `shard`.
   std::vector<proto::LockWaitChain> list_wait_chains(ShardId shard) const;
   // For a close. It starts with the call, and after an error or a cancellation it continues in the background, before
@@ -38,6 +44,13 @@ class LockTable {
   bool has_lost_lock(InodeId inode) const;
   // For a file that has no handle any more.
   void forget_lost_locks(InodeId inode);
+
+  // Stores to a mapping of `inode` are lost. If this client has locks on it, the shard must revoke those of all
+  // clients. Until then, the requests for its locks wait, and the caller must release no write lease of it.
+  void report_store_loss(InodeId inode);
+  bool is_reporting_store_loss(InodeId inode) const { return reporting_inodes_.contains(inode); }
+  // Returns once this client has applied that revocation. Fails only if it `may_time_out`.
+  Task<Status> wait_for_store_loss_report(InodeId inode, bool may_time_out);
 
  private:
   friend class StateSerializer;
@@ -57,14 +70,23 @@ class LockTable {
   Task<LockResult> send_request(proto::SetLock::Request request, LockHolder holder, std::weak_ptr<void> waiter);
   Task<Status> wait_for_release(InodeId inode, Future<Status> result);
   Task<> run_release(OwnerKey key, Future<Status> result);
+  Task<Status> send_release(OwnerKey key);
+  Task<> run_store_loss_report(InodeId inode);
+  // Ends this client's locks on `inode` as lost ones, without a revocation.
+  Task<> abandon_locks(InodeId inode);
+  auto list_owners(InodeId inode) const {
+    return std::ranges::subrange(owners_.lower_bound({inode, 0, false}), owners_.lower_bound({inode + 1, 0, false}));
+  }
   void update_restart_record(const OwnerKey& key) const;
   Status check_not_lost(const OwnerKey& key) const;
   // Erases the owner's entry if it has become unnecessary.
   void finish_request(const OwnerKey& key);
 
   SessionTable& sessions_;
+  const std::function<void(InodeId)> on_loss_;
   std::map<OwnerKey, OwnerLocks> owners_;
   std::map<OwnerKey, LockHolder> lost_locks_;
+  std::set<InodeId> reporting_inodes_;
   LockWaits waits_;
   Condition request_finished_;
   TaskScope tasks_;

@@ -9,11 +9,12 @@
 
 namespace dcfs::client {
 
-OpenFile::OpenFile(WriteContext write_context, CachedPages& cached_pages, StoreCredit& credit, UnseenLosses& losses,
-                   InodeId inode_id)
+OpenFile::OpenFile(WriteContext write_context, CachedPages& cached_pages, StoreCredit& credit, LockTable& lock_table,
+                   UnseenLosses& losses, InodeId inode_id)
     : context(write_context),
       pages(cached_pages),
       store_credit(credit),
+      locks(lock_table),
       unseen_losses(losses),
       inode(inode_id),
       session(context.sessions.get_session(inode)),
@@ -30,7 +31,10 @@ OpenFile::OpenFile(WriteContext write_context, CachedPages& cached_pages, StoreC
           [this] { update_restart_record(); }),
       range_locks(session) {}
 
-OpenFile::~OpenFile() { context.sessions.get_restart_log().erase({RestartRecord::kFile, {inode}}); }
+OpenFile::~OpenFile() {
+  context.sessions.get_restart_log().erase({RestartRecord::kWriteBacks, {inode}});
+  context.sessions.get_restart_log().erase({RestartRecord::kFile, {inode}});
+}
 
 void OpenFile::update_restart_record() const {
   const bool has_uncommitted_writes = !pipeline.is_empty() || range_locks.contains(&LockedRange::has_pending_data);
@@ -69,7 +73,13 @@ Task<Status> OpenFile::sync() {
   co_return co_await check_recovery();
 }
 
+void OpenFile::record_write_back() {
+  if (!std::exchange(has_write_backs, true))
+    context.sessions.get_restart_log().put({RestartRecord::kWriteBacks, {inode}});
+}
+
 void OpenFile::record_loss(const Status& cause) {
+  if (has_write_backs) locks.report_store_loss(inode);
   context.sessions.get_restart_log().put({RestartRecord::kUnseenLoss, {inode}}, cause);
   fail_handles(cause);
   unseen_losses[inode] = {cause};

@@ -5,6 +5,7 @@
 
 #include "client/file/cached_pages.h"
 #include "client/file/handle_list.h"
+#include "client/file/lock_table.h"
 #include "client/file/range_locks.h"
 #include "client/file/size_watch.h"
 #include "client/file/store_credit.h"
@@ -25,8 +26,8 @@ using UnseenLosses = std::map<InodeId, UnseenLoss>;
 // file_pages, file_attributes and file_leases. They keep two invariants: data enters `pipeline` only under a valid
 // write lease, and no lease is released before its data is committed.
 struct OpenFile {
-  OpenFile(WriteContext write_context, CachedPages& cached_pages, StoreCredit& credit, UnseenLosses& losses,
-           InodeId inode_id);
+  OpenFile(WriteContext write_context, CachedPages& cached_pages, StoreCredit& credit, LockTable& lock_table,
+           UnseenLosses& losses, InodeId inode_id);
   ~OpenFile();
 
   Task<Semaphore::Permit> lock_shared() { return mutex.acquire(); }
@@ -41,7 +42,9 @@ struct OpenFile {
   Task<Status> wait_until_overlay_allowed();
   // Waits until the writes so far are committed, those in held ranges included.
   Task<Status> sync();
-  // Fails the handles, because acknowledged changes are lost.
+  // Sets `has_write_backs`.
+  void record_write_back();
+  // Fails the handles, because acknowledged changes are lost. If those may be stores, the file's locks end too.
   void record_loss(const Status& cause);
   void forget_unseen_loss();
   // Makes all I/O through the present handles fail.
@@ -58,6 +61,7 @@ struct OpenFile {
   const WriteContext context;
   CachedPages& pages;
   StoreCredit& store_credit;
+  LockTable& locks;
   UnseenLosses& unseen_losses;
   const InodeId inode;
   ShardSession& session;

@@ -119,11 +119,13 @@ Task<Status> OpenFileTable::check_not_executed(InodeId inode) {
 Task<Result<FileHandle>> OpenFileTable::open_handle(std::shared_ptr<OpenFile> file, OpenFlags flags) {
   if (has_kernel_cache()) DCFS_CO_RETURN_IF_ERROR(co_await file->size_watch.start(kOperationTimeout));
   DCFS_CO_RETURN_IF_ERROR(co_await file->check_recovery());
+  DCFS_CO_RETURN_IF_ERROR(co_await locks_.wait_for_store_loss_report(file->inode, /*may_time_out=*/true));
   auto handle = std::make_shared<Handle>(file, flags);
   if (flags.is_executed) DCFS_CO_RETURN_IF_ERROR(co_await context_.metadata.watch_executable(file->inode));
   if (flags.may_dirty_pages) {
     pages_.start_invalidation(file->inode, kWholeFile, LeaseKind::kRead);
     co_await pages_.wait_for_invalidations(file->inode);
+    DCFS_CO_RETURN_IF_ERROR(co_await locks_.wait_for_store_loss_report(file->inode, /*may_time_out=*/true));
     // Stores that were discarded meanwhile are older than the handle.
     handle->write_error = handle->read_error = {};
   }
@@ -305,6 +307,10 @@ Task<> OpenFileTable::correct_size(InodeId inode) {
   if (has_kernel_cache()) co_await pages_.get_kernel()->update_size(inode);
 }
 
+void OpenFileTable::handle_lock_loss(InodeId inode) {
+  if (const std::shared_ptr<OpenFile> file = find_file(inode)) fail_handles_after_lock_loss(*file);
+}
+
 void OpenFileTable::handle_revocation(const proto::Revocation& revocation) {
   const std::shared_ptr<OpenFile> file = find_file(revocation.inode_id());
   if (!file) return;
@@ -317,9 +323,7 @@ void OpenFileTable::handle_revocation(const proto::Revocation& revocation) {
 
 void OpenFileTable::handle_fencing(ShardId shard, const std::vector<InodeId>& inodes_with_lost_locks) {
   for (const InodeId inode : list_inodes(shard)) discard_revoked_leases(*find_file(inode));
-  for (const InodeId inode : inodes_with_lost_locks) {
-    if (const std::shared_ptr<OpenFile> file = find_file(inode)) fail_handles_after_lock_loss(*file);
-  }
+  for (const InodeId inode : inodes_with_lost_locks) handle_lock_loss(inode);
 }
 
 TimePoint OpenFileTable::get_earliest_lookup_time() const {
@@ -376,7 +380,7 @@ Task<Status> OpenFileTable::release_clean_leases() {
     entry = files_.upper_bound(inode);
     if (!file->session.is_valid() || !file->pipeline.is_empty() || file->range_locks.contains(is_any_range_lock) ||
         file->leases.is_acquiring() || pages_.overlaps(inode, kWholeFile, LeaseKind::kWrite) ||
-        !file->get_possibly_dirty_pages().is_empty()) {
+        !file->get_possibly_dirty_pages().is_empty() || locks_.is_reporting_store_loss(inode)) {
       continue;
     }
     if (const auto order = file->leases.release_all()) {
@@ -414,7 +418,7 @@ std::shared_ptr<OpenFile> OpenFileTable::find_file(InodeId inode) const {
 
 std::shared_ptr<OpenFile> OpenFileTable::get_file(InodeId inode) {
   if (std::shared_ptr<OpenFile> file = find_file(inode)) return file;
-  std::shared_ptr<OpenFile> file(new OpenFile(context_, pages_, store_credit_, unseen_losses_, inode),
+  std::shared_ptr<OpenFile> file(new OpenFile(context_, pages_, store_credit_, locks_, unseen_losses_, inode),
                                  [this](const OpenFile* unused_file) {
                                    files_.erase(unused_file->inode);
                                    pages_.set_open(unused_file->inode, false);

@@ -13,8 +13,8 @@ namespace dcfs::client {
 // The handles of one client. A file stays here while it has a handle, a running operation or uncommitted writes.
 class OpenFileTable {
  public:
-  explicit OpenFileTable(WriteContext context)
-      : context_(context), pages_(context.sessions), store_credit_(context.scheduler, pages_) {}
+  OpenFileTable(WriteContext context, LockTable& locks)
+      : context_(context), locks_(locks), pages_(context.sessions), store_credit_(context.scheduler, pages_) {}
 
   void set_kernel_cache(KernelCache* kernel);
   bool has_kernel_cache() const { return pages_.get_kernel() != nullptr; }
@@ -50,6 +50,7 @@ class OpenFileTable {
 
   void answer_recall(const proto::Recall& recall);
   void handle_read_lease_loss(ShardId shard);
+  void handle_lock_loss(InodeId inode);
   void handle_revocation(const proto::Revocation& revocation);
   void handle_fencing(ShardId shard, const std::vector<InodeId>& inodes_with_lost_locks);
   TimePoint get_earliest_lookup_time() const;
@@ -84,6 +85,7 @@ class OpenFileTable {
   std::shared_ptr<OpenFile> get_file(InodeId inode);
 
   const WriteContext context_;
+  LockTable& locks_;
   CachedPages pages_;
   StoreCredit store_credit_;
   UnseenLosses unseen_losses_;

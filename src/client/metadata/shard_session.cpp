@@ -192,11 +192,11 @@ proto::RequestDeadline ShardSession::make_fixed_deadline(MutationGuard guard) {
   return header.deadline();
 }
 
-Task<Status> ShardSession::close() {
+Task<Status> ShardSession::close(bool may_have_lost_writes) {
   is_closed_ = true;
   tasks_.cancel();
   validity_changed_.notify_all();
-  co_return co_await end_incarnation();
+  co_return co_await end_incarnation(may_have_lost_writes);
 }
 
 Task<> ShardSession::run() {
@@ -287,6 +287,7 @@ Task<> ShardSession::renew_session() {
       tasks_.spawn([this, header = request.header()]() -> Task<> {
         proto::CloseSession::Request closing;
         *closing.mutable_header() = header;
+        closing.set_may_have_lost_writes(true);
         ErrorCode code = ErrorCode::kPermissionDenied;
         while (code == ErrorCode::kPermissionDenied || is_outcome_unknown(code)) {
           co_await sleep_for(kSessionRenewalInterval);
@@ -416,8 +417,9 @@ Task<> ShardSession::send_releases() {
   }
 }
 
-Task<Status> ShardSession::end_incarnation() {
+Task<Status> ShardSession::end_incarnation(bool may_have_lost_writes) {
   proto::CloseSession::Request request;
+  request.set_may_have_lost_writes(may_have_lost_writes);
   *request.mutable_header() = make_header();
   mark_fenced();
   observer_.handle_fencing(shard_);
@@ -538,10 +540,10 @@ Status SessionTable::check_credential() const {
   return {};
 }
 
-Task<Status> SessionTable::close_all() {
+Task<Status> SessionTable::close_all(bool may_have_lost_writes) {
   std::vector<Task<Status>> calls;
   calls.reserve(sessions_.size());
-  for (auto& [shard, session] : sessions_) calls.push_back(session.close());
+  for (auto& [shard, session] : sessions_) calls.push_back(session.close(may_have_lost_writes));
   for (const Status& status : co_await when_all(std::move(calls))) DCFS_CO_RETURN_IF_ERROR(status);
   co_return Status();
 }

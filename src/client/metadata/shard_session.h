@@ -152,7 +152,7 @@ class ShardSession {
   bool has_feature(Feature feature) const { return context_.cluster.get_map().has_feature(feature); }
   bool squashes_root() const { return observer_.squashes_root(); }
   // Ends the session for good.
-  Task<Status> close();
+  Task<Status> close(bool may_have_lost_writes = false);
 
   // Calls a method without effects. Continues in the next session if this one is fenced.
   template <typename Method>
@@ -324,7 +324,7 @@ class ShardSession {
   Task<> poll_recalls();
   void deliver_recalls(const google::protobuf::RepeatedPtrField<proto::Recall>& recalls);
   Task<> send_releases();
-  Task<Status> end_incarnation();
+  Task<Status> end_incarnation(bool may_have_lost_writes = false);
   void mark_fenced();
   // Call it before sending a request with a new id or number, which the successor of a crash must exceed.
   void update_restart_record() const;
@@ -413,7 +413,7 @@ class SessionTable {
   std::shared_ptr<void> begin_queued_call(TimePoint wait_time);
   // Returns an error while any shard denies this client's credential.
   Status check_credential() const;
-  Task<Status> close_all();
+  Task<Status> close_all(bool may_have_lost_writes);
 
  private:
   friend class StateSerializer;

@@ -1,5 +1,6 @@
 #include "client/upgrade/client_state.h"
 
+#include "client/file/file_leases.h"
 #include "client/monitoring/statistics_recorder.h"
 #include "client/upgrade/restart_log.h"
 #include "client/upgrade/state_archive.h"
@@ -42,7 +43,9 @@ class StateSerializer : public StateArchive<StateSerializer> {
       }
     }
     for (const auto& [key, locks] : tables_.locks.owners_) {
-      if (locks.running_request_count + locks.running_release_count == 0) continue;
+      if (locks.running_request_count + locks.running_release_count == 0 &&
+          !tables_.locks.is_reporting_store_loss(std::get<0>(key)))
+        continue;
       return make_error(ErrorCode::kBusy, "a lock on inode {} is changing", to_inode_number(std::get<0>(key)));
     }
     for (const auto& [shard, session] : tables_.sessions.sessions_) {
@@ -74,7 +77,10 @@ class StateSerializer : public StateArchive<StateSerializer> {
       const InodeId inode = std::get<0>(key);
       pages.record_lock(inode, std::bind_front(&LockTable::has_owners, &tables_.locks, get_owner_shard(inode)));
     }
-    for (const auto& [inode, file] : files.files_) files.size_tasks_.spawn(files.refresh_size(inode));
+    for (const auto& [inode, file] : files.files_) {
+      invalidate_pages_without_mapping_lease(*file.lock());  // The state omits the purposes of the grants.
+      files.size_tasks_.spawn(files.refresh_size(inode));
+    }
   }
 
   void record_sessions() const {
@@ -243,6 +249,8 @@ class StateSerializer : public StateArchive<StateSerializer> {
       if (is_lost) table.lost_locks_[key] = {inode, locks.holder.process_id, is_lost};
       if (is_releasing) std::ignore = table.release_locks(inode, owner, is_flock != 0);
     }
+    for (const RestartLog::Entry& record : list_records(RestartRecord::kStoreLoss))
+      table.report_store_loss(record.ids[0]);
   }
 
   void recover_files(const std::vector<KernelState::Handle>& handles) const {
@@ -259,6 +267,9 @@ class StateSerializer : public StateArchive<StateSerializer> {
       if (table.unseen_losses_.contains(inode)) handle->earlier_loss = table.unseen_losses_.at(inode).cause;
       table.last_handle_ = std::max(table.last_handle_, id);
       handles_by_inode.emplace(inode, handle.get());
+    }
+    for (const RestartLog::Entry& record : list_records(RestartRecord::kWriteBacks)) {
+      table.get_file(record.ids[0])->has_write_backs = true;
     }
     for (const RestartLog::Entry& record : list_records(RestartRecord::kFile)) {
       const std::shared_ptr<OpenFile> file = table.get_file(record.ids[0]);

@@ -33,6 +33,8 @@ enum class RestartRecord : uint8_t {
   kAppendFlag,         // The handle.
   kClusterMap,         // None.
   kListingDigest,      // The handle.
+  kWriteBacks,         // The inode.
+  kStoreLoss,          // The inode.
 };
 
 struct RestartKey {

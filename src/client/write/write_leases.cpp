@@ -40,12 +40,13 @@ Task<Result<proto::AcquireWriteLease::Response>> WriteLeases::acquire(Range rang
   DCFS_CO_RETURN_IF_ERROR(grant);
   if (fencing_count != session_.get_fencing_count()) co_return grant;
   add_grant(Range::from_proto(grant->granted()), grant->write_lease());
+  if (purpose == LeasePurpose::kMapping) mapping_ranges_.add(Range::from_proto(grant->granted()));
   if (grant->is_quota_exempt()) quota_exempt_ranges_.add(Range::from_proto(grant->granted()));
   if (grant->is_quota_exempt() && purpose == LeasePurpose::kReading)
     unchecked_ranges_.add(Range::from_proto(grant->granted()));
   for (const proto::Recall& release : acquisition->releases) {
     if (!is_ordered_before(release.order(), grant->write_lease()))
-      ranges_.remove(Range::from_proto(release.write_range()));
+      remove_range(Range::from_proto(release.write_range()));
   }
   co_return grant;
 }
@@ -82,7 +83,7 @@ proto::Recall WriteLeases::begin_release(proto::Recall recall, uint64_t max_end)
   Range range = Range::from_proto(recall.write_range());
   range.end = std::min(find_next_writer(range.end), max_end);
   *recall.mutable_write_range() = range.to_proto();
-  ranges_.remove(range);
+  remove_range(range);
   used_ranges_.remove(range);
   for (Acquisition& acquisition : acquisitions_) acquisition.releases.push_back(recall);
   releasing_ranges_.push_back(range);
@@ -96,6 +97,7 @@ void WriteLeases::end_release(const proto::Recall& release) {
 
 void WriteLeases::clear() {
   ranges_.clear();
+  mapping_ranges_.clear();
   used_ranges_.clear();
 }
 
@@ -106,6 +108,11 @@ std::optional<proto::LeaseOrder> WriteLeases::release_all() {
 
 bool WriteLeases::is_acquiring(Range range) const {
   return std::ranges::any_of(acquisitions_, std::bind_front(&Range::overlaps, range), &Acquisition::range);
+}
+
+void WriteLeases::remove_range(Range range) {
+  ranges_.remove(range);
+  mapping_ranges_.remove(range);
 }
 
 uint64_t WriteLeases::find_next_writer(uint64_t offset) const {

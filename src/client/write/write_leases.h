@@ -24,6 +24,8 @@ class WriteLeases {
   bool covers(Range range) const { return ranges_.covers(range); }
   // True if a part of `range` was granted for a weaker purpose, in a full volume or without the permission to write.
   bool needs_new_grant(Range range, LeasePurpose purpose) const;
+  // The shard knows that these leases may cover stores. It may know that of others too.
+  const RangeSet& get_mapping_ranges() const { return mapping_ranges_; }
   bool is_acquiring() const { return !acquisitions_.empty(); }
   // True if a part of `range` is being acquired, or was recalled and is not yet released.
   bool is_changing(Range range) const;
@@ -63,6 +65,7 @@ class WriteLeases {
   };
 
   bool is_acquiring(Range range) const;
+  void remove_range(Range range);
   uint64_t find_next_writer(uint64_t offset) const;
 
   MetadataClient& metadata_;
@@ -70,6 +73,7 @@ class WriteLeases {
   const InodeId inode_;
 
   RangeSet ranges_;
+  RangeSet mapping_ranges_;  // A subset of `ranges_`.
   RangeSet used_ranges_;
   RangeSet quota_exempt_ranges_;
   RangeSet unchecked_ranges_;  // Those of them that were granted for reading, which needs no write permission.

@@ -23,7 +23,7 @@ Task<> replay_requests(Channel& channel, FileSystem& file_system) {
     const auto header = read_request_field<fuse_in_header>(request);
     if (header.opcode == FUSE_WRITE) {
       // Its payload can have stores to a mapping, or complete a block whose first bytes were acknowledged.
-      file_system.record_crash_loss(header.nodeid);
+      file_system.record_crash_loss(header.nodeid, is_write_back(request));
     }
     if (header.opcode == FUSE_WRITE && is_write_back(request)) {
       channel.reply_by_id(header.unique, EIO);  // Invalidations wait for it, and a shard may wait for those.

@@ -14,6 +14,7 @@
 #include "metadata/leader/tables/namespace_audit_table.h"
 #include "metadata/leader/tables/read_lease_table.h"
 #include "metadata/leader/tables/size_watch_table.h"
+#include "metadata/leader/tables/store_loss_table.h"
 #include "metadata/leader/tables/stripe_history.h"
 #include "metadata/leader/tables/write_lease_table.h"
 #include "metadata/leader/volumes/quota_coordinator.h"
@@ -101,6 +102,7 @@ struct Leadership {
   WriteLeaseTable write_leases{sessions, signals};
   SizeWatchTable size_watches{sessions, signals, read_leases};
   ClaimTable claims;
+  StoreLossTable store_losses;
   // By store key, and taken before any claim: entry keys in ascending order, then one outcome or transaction key.
   KeyedMutex key_mutex;
   std::map<std::string, KeptQueuePosition> kept_queue_positions;  // By lock queue, session and owner.

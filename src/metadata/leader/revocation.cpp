@@ -7,6 +7,7 @@
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "metadata/leader/handlers/namespace_plan.h"
+#include "metadata/state/locks.h"
 #include "proto/manager.pb.h"
 #include "proto/monitoring.pb.h"
 
@@ -25,16 +26,61 @@ Task<> propose_until_applied(Leadership& leadership, proto::ShardCommand command
   while (!(co_await leadership.propose(command)).is_ok()) co_await sleep_for(timeouts::kRaftHeartbeatInterval);
 }
 
-Task<> run_revocation(Leadership& leadership, SessionId session_id, std::shared_ptr<Session> session,
-                      RevocationKey key) {
+Task<> log_revocation(Leadership& leadership, const Session& session, RevocationKey key) {
   const auto [inode_id, kind] = key;
   proto::ShardCommand command;
-  command.mutable_revoke()->set_session_id(session_id);
+  command.mutable_revoke()->set_session_id(session.id);
   command.mutable_revoke()->mutable_revocation()->set_inode_id(inode_id);
   command.mutable_revoke()->mutable_revocation()->set_kind(kind);
   co_await propose_until_applied(leadership, std::move(command));
   DCFS_LOG_WARNING("shard {} revoked the {} on inode {} from session {} of host {:?}", leadership.shard_id,
-                   describe_kind(kind), to_inode_number(inode_id), session_id, session->host_name);
+                   describe_kind(kind), to_inode_number(inode_id), session.id, session.host_name);
+}
+
+bool has_lock(const Leadership& leadership, SessionId session_id, InodeId inode_id) {
+  return leadership.get_state().get(make_key(Table::kSessionLocks, session_id, inode_id)).has_value();
+}
+
+// Returns the files on which the session has both a lock and a lease with a mapping order.
+std::vector<InodeId> list_locked_mappings(const Leadership& leadership, SessionId session_id) {
+  std::vector<InodeId> inode_ids;
+  scan_prefix(leadership.get_state(), make_key(Table::kSessionLocks, session_id), [&](std::string_view key, auto) {
+    const InodeId inode_id = get_key_id(key, 1);
+    if (leadership.write_leases.has_mapping_lease(session_id, inode_id)) inode_ids.push_back(inode_id);
+  });
+  return inode_ids;
+}
+
+// The holders with mapping leases are last, so that after a failover one of them causes the remaining revocations.
+Task<> revoke_all_locks(Leadership& leadership, InodeId inode_id) {
+  std::vector<std::shared_ptr<Session>> holders;
+  for (const SessionId holder_id : list_lock_holders(leadership.get_state(), inode_id)) {
+    if (auto holder = leadership.sessions.find(holder_id))
+      ++holders.emplace_back(std::move(holder))->renewal_block_count;
+  }
+  for (const std::shared_ptr<Session>& holder : holders) {
+    while (!holder->is_expired() && has_lock(leadership, holder->id, inode_id))
+      co_await leadership.signals.wait_until(inode_id, holder->expiry);
+  }
+  std::ranges::partition(
+      holders, [&](const auto& holder) { return !leadership.write_leases.has_mapping_lease(holder->id, inode_id); });
+  for (const std::shared_ptr<Session>& holder : holders) {
+    if (has_lock(leadership, holder->id, inode_id)) {
+      leadership.sessions.record_revocation(holder->id);
+      co_await log_revocation(leadership, *holder, {inode_id, proto::Revocation::LOCKS});
+    }
+    --holder->renewal_block_count;
+    holder->changed.notify_all();
+  }
+}
+
+Task<> run_revocation(Leadership& leadership, SessionId session_id, std::shared_ptr<Session> session,
+                      RevocationKey key) {
+  const auto [inode_id, kind] = key;
+  // That includes the revocation of only its locks, after which the loss of the lease would revoke none.
+  if (leadership.write_leases.has_mapping_lease(session_id, inode_id))
+    co_await revoke_locks_after_store_loss(leadership, session_id, inode_id);
+  co_await log_revocation(leadership, *session, key);
   leadership.unreported_revocations[session->host_name].push_back(key);
   if (kind == proto::Revocation::WRITE_LEASES) leadership.size_watches.announce_loss(inode_id);
   session->proposed_revocations.erase(key);
@@ -119,6 +165,34 @@ TimePoint revoke_if_silent(Leadership& leadership, SessionId session_id, Revocat
   return get_time() + timeouts::kSessionTerm;
 }
 
+Task<> revoke_locks_after_store_loss(Leadership& leadership, SessionId session_id, InodeId inode_id) {
+  const KeyedMutex::Guard guard = co_await leadership.key_mutex.lock(make_key(Table::kSessionLocks, inode_id));
+  leadership.store_losses.begin_revocation(inode_id);
+  co_await leadership.wait_for_proposals();
+  const bool is_holder = has_lock(leadership, session_id, inode_id);
+  if (is_holder) {
+    DCFS_LOG_WARNING("shard {} revokes all locks on inode {}, because session {} may have lost stores to it",
+                     leadership.shard_id, to_inode_number(inode_id), session_id);
+    co_await revoke_all_locks(leadership, inode_id);
+  }
+  leadership.store_losses.end_revocation(inode_id, is_holder);
+  leadership.signals.notify(inode_id);
+}
+
+Task<> revoke_locks_before_closure(Leadership& leadership, SessionId session_id) {
+  TaskScope scope;
+  for (const InodeId inode_id : list_locked_mappings(leadership, session_id))
+    scope.spawn(revoke_locks_after_store_loss(leadership, session_id, inode_id));
+  co_await scope.join();
+}
+
+bool try_prepare_closure(Leadership& leadership, SessionId session_id) {
+  const std::vector<InodeId> inode_ids = list_locked_mappings(leadership, session_id);
+  for (const InodeId inode_id : inode_ids)
+    start_revocation(leadership, session_id, {inode_id, proto::Revocation::LOCKS});
+  return inode_ids.empty();
+}
+
 void revoke_overdue_leases(Leadership& leadership) {
   leadership.sessions.detect_write_outage();
   for (const auto& [session_id, session] : leadership.sessions.collect_irregular_sessions()) {
@@ -141,6 +215,7 @@ void close_absent_sessions(Leadership& leadership) {
     if (!leadership.sessions.is_absent(*session) || session->is_closing) continue;
     if (session->write_leased_file_count > 0 && silence < kMaxWriterAbsence) continue;
     if (leadership.sessions.awaits_credential(*session) && !session->get_listed_inodes().empty()) continue;
+    if (!try_prepare_closure(leadership, session_id)) continue;
     DCFS_LOG_INFO("shard {} closes session {} of host {:?} after {} of silence", leadership.shard_id, session_id,
                   session->host_name, format_duration(silence));
     session->is_closing = true;

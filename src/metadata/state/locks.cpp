@@ -60,6 +60,15 @@ std::optional<proto::HeldLock> find_conflicting_lock(const KeyValueReader& state
   return conflict;
 }
 
+std::set<SessionId> list_lock_holders(const KeyValueReader& state, InodeId inode_id) {
+  std::set<SessionId> holder_ids;
+  LockSet(state, inode_id).visit(kWholeFile, [&](const proto::HeldLock& held) {
+    holder_ids.insert(held.session_id());
+    return true;
+  });
+  return holder_ids;
+}
+
 Status set_lock(Update& update, const proto::SetLock::Request& request) {
   const InodeId inode_id = request.inode_id();
   const SessionId session_id = update.get_session_id();

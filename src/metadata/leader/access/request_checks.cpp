@@ -152,7 +152,7 @@ Task<Status> TeamAccess::check_request(proto::SetExtendedAttribute::Request& req
 Task<Status> TeamAccess::check_request(proto::SetLock::Request& request) {
   // The file of a lock may have been purged before its release.
   if (request.lock().type() == proto::FileLock::UNLOCKED && !request.test_only()) co_return Status();
-  co_return co_await check_inode(request.inode_id(), Access::kAttributes);
+  co_return co_await check_inode(request.inode_id(), request.has_lost_stores() ? Access::kWrite : Access::kAttributes);
 }
 
 Task<Status> TeamAccess::check_request(proto::ListVolumes::Request& /*request*/) { co_return Status(); }

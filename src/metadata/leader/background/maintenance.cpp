@@ -93,7 +93,8 @@ proto::ShardCommand make_session_closure(Leadership& leadership) {
   for (const auto& [session_id, session] : leadership.sessions.collect_irregular_sessions()) {
     if (session->has_unfinished_closure) command.set_close_session_id(session_id);
     // Its client may use its read leases until it has expired.
-    if (session->is_expired() && leadership.sessions.has_revoked_credential(*session)) {
+    if (session->is_expired() && leadership.sessions.has_revoked_credential(*session) &&
+        try_prepare_closure(leadership, session_id)) {
       session->is_closing = session->has_unfinished_closure = true;
       command.set_close_session_id(session_id);
     }

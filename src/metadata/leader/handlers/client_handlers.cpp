@@ -55,6 +55,7 @@ TimePoint get_last_use_time(const Session& session) {
 Task<Status> close_expired_session(Leadership& leadership, Session& session) {
   while (get_time() < get_last_use_time(session)) co_await sleep_until(get_last_use_time(session));
   session.is_closing = true;
+  co_await revoke_locks_before_closure(leadership, session.id);
   std::vector<InodeId> leased_inode_ids;
   scan_prefix(leadership.get_state(), make_key(Table::kWriteLeases, session.id),
               [&](std::string_view key, auto) { leased_inode_ids.push_back(get_key_id(key, 1)); });

@@ -136,7 +136,12 @@ Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
                                .extend_range(std::min(max_end, leadership.write_leases.find_next_other_lease(
                                                                    inode_id, range.end, session_id)))
                                .to_proto();
-  *lease.mutable_order() = leadership.sessions.make_order();
+  // The grant replaces the session's leases in its range.
+  const bool may_cover_stores =
+      request.purpose() == proto::AcquireWriteLease::MAPPING ||
+      leadership.write_leases.has_mapping_lease(session_id, inode_id, Range::from_proto(lease.range()));
+  *lease.mutable_order() =
+      may_cover_stores ? leadership.sessions.make_mapping_order() : leadership.sessions.make_order();
   Result<proto::Outcome> outcome = co_await leadership.propose(std::move(command));
   if (claim.has_waiters()) leadership.scope.spawn(hold_claim(std::move(claim), kMinimumLeaseTenure));
   co_return outcome;
@@ -146,6 +151,9 @@ Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
 Task<std::optional<proto::HeldLock>> wait_for_lock(Leadership& leadership, const proto::SetLock::Request& request,
                                                    TimePoint deadline) {
   while (true) {
+    while (leadership.store_losses.is_revoking(request.inode_id()) &&
+           request.lock().type() != proto::FileLock::UNLOCKED)
+      co_await leadership.signals.wait_until(request.inode_id(), TimePoint::max());
     auto conflict = find_conflicting_lock(leadership.get_state(), request.inode_id(), request.header().session_id(),
                                           request.lock());
     if (!conflict) co_return std::nullopt;
@@ -164,6 +172,10 @@ Task<Result<proto::Outcome>> try_set_lock(Leadership& leadership, const proto::S
                                           TimePoint deadline) {
   const std::shared_ptr<LockWaiter> waiter = co_await wait_in_lock_queue(leadership, request, deadline);
   const bool has_conflict = (co_await wait_for_lock(leadership, request, deadline)).has_value();
+  if (leadership.store_losses.follows_outdated_conflict(request)) {
+    co_return make_error(ErrorCode::kIoError, "stores to inode {} were lost since the caller found a shared lock on it",
+                         request.inode_id());
+  }
   TaskScope scope;
   if (waiter && !has_conflict) {
     // The next waiter must see the outcome, but must not wait long for a confirmation from this one's client.
@@ -175,8 +187,11 @@ Task<Result<proto::Outcome>> try_set_lock(Leadership& leadership, const proto::S
   }
   proto::ShardCommand command = make_command(request.header());
   *command.mutable_set_lock() = request;
+  command.mutable_set_lock()->clear_has_lost_stores();
   if (get_time() >= deadline) command.mutable_set_lock()->clear_wait_ms();
   Result<proto::Outcome> outcome = co_await leadership.propose(std::move(command));
+  if (outcome.is_ok())
+    leadership.store_losses.record_answer(request, outcome->conflict().type() == proto::FileLock::SHARED);
   if (waiter && outcome.is_ok() && outcome->has_conflict()) keep_queue_position(leadership, request, waiter);
   co_return outcome;
 }
@@ -276,8 +291,14 @@ Response<proto::SetLock> handle_request(Leadership& leadership, const proto::Set
   proto::SetLock::Response response;
   if (request.test_only()) {
     DCFS_CO_RETURN_IF_ERROR(co_await leadership.wait_for_read_barrier(request.header()));
+    if (request.has_lost_stores()) {
+      co_await revoke_locks_after_store_loss(leadership, request.header().session_id(), request.inode_id());
+      response.set_is_store_loss_handled(true);
+      co_return response;
+    }
     if (const auto held = co_await wait_for_lock(leadership, request, get_time()))
       *response.mutable_conflict() = held->lock();
+    leadership.store_losses.record_answer(request, response.conflict().type() == proto::FileLock::SHARED);
     co_return response;
   }
   DCFS_CO_RETURN_IF_ERROR(co_await wait_for_creation(leadership, request.inode_id()));

@@ -8,6 +8,7 @@
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/mutation.h"
 #include "metadata/leader/orphan_holders.h"
+#include "metadata/leader/revocation.h"
 #include "metadata/state/sessions.h"
 
 namespace dcfs::metadata {
@@ -26,7 +27,7 @@ Task<Result<std::shared_ptr<Session>>> find_session(Leadership& leadership, cons
 }
 
 bool is_extension_blocked(const Leadership& leadership, const Session& session) {
-  return session.is_closing || !session.proposed_revocations.empty() ||
+  return session.is_closing || !session.proposed_revocations.empty() || session.renewal_block_count > 0 ||
          !leadership.sessions.list_overdue_recalls(session).empty();
 }
 
@@ -312,6 +313,7 @@ Response<proto::WaitForRecalledSessions> handle_request(Leadership& leadership,
 }
 
 Response<proto::CloseSession> handle_request(Leadership& leadership, const proto::CloseSession::Request& request) {
+  if (request.may_have_lost_writes()) co_await revoke_locks_before_closure(leadership, request.header().session_id());
   proto::ShardCommand command;
   command.set_close_session_id(request.header().session_id());
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));

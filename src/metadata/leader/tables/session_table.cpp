@@ -18,11 +18,14 @@ constexpr Duration kMinRenewalBatchInterval = timeouts::kSessionRenewalInterval 
 constexpr Duration kMaxInheritedSilence = kSessionTerm - timeouts::kFailoverTime;
 constexpr Duration kMaxInheritedRecallStall = timeouts::kRecallProgressTimeout - timeouts::kFailoverTime;
 constexpr size_t kMaxExposureCount = 16384;
+constexpr uint64_t kMappingSequenceFactor = uint64_t{1} << 20;
 
 }  // namespace
 
 constexpr Duration kMaxPauseDuration = timeouts::kRecallProgressTimeout - kSessionTerm;
 constexpr Duration kMinLateSilence = timeouts::kSessionRenewalInterval * 3 / 2;
+
+bool is_mapping_order(const proto::LeaseOrder& order) { return order.sequence() % kMappingSequenceFactor == 0; }
 
 void Session::record_exposure(InodeId inode_id) {
   exposures[inode_id] = last_sent_mark;
@@ -369,7 +372,16 @@ Task<> SessionTable::wait_for_page_invalidations(InodeId inode_id, SessionId req
 proto::LeaseOrder SessionTable::make_order() {
   proto::LeaseOrder order;
   order.set_term(term_);
-  order.set_sequence(++last_sequence_);
+  do {
+    order.set_sequence(++last_sequence_);
+  } while (is_mapping_order(order));
+  return order;
+}
+
+proto::LeaseOrder SessionTable::make_mapping_order() {
+  proto::LeaseOrder order = make_order();
+  last_sequence_ = align_up(last_sequence_, kMappingSequenceFactor);
+  order.set_sequence(last_sequence_);
   return order;
 }
 

@@ -31,6 +31,10 @@ extern const Duration kMaxPauseDuration;
 // After this silence, a session has missed a renewal.
 extern const Duration kMinLateSilence;
 
+// True for the order of a write lease under which a kernel may have stores to mapped pages. Its sequence is a multiple
+// of 2^20, so the stored lease tells that to later leaders at every feature level.
+bool is_mapping_order(const proto::LeaseOrder& order);
+
 struct PendingRecall {
   proto::Recall recall;
   TimePoint time;
@@ -87,6 +91,7 @@ struct Session {
   uint64_t revocation_count = 0;  // Of its read leases.
   std::map<RevocationKey, proto::Revocation> revocations;
   std::set<RevocationKey> proposed_revocations;  // It must not be renewed until they are applied.
+  uint32_t renewal_block_count = 0;              // Of the tasks that wait for its expiry, to revoke its locks.
   size_t write_leased_file_count = 0;
 
   // From its renewals.
@@ -197,6 +202,8 @@ class SessionTable {
   Task<> wait_for_page_invalidations(InodeId inode_id, SessionId requester_id);
 
   proto::LeaseOrder make_order();
+  // Returns an order for which is_mapping_order() is true.
+  proto::LeaseOrder make_mapping_order();
   uint64_t get_last_sequence() const { return last_sequence_; }
   // Returns the sequence of the new recall.
   uint64_t add_recall(SessionId session_id, InodeId inode_id, std::optional<Range> write_range);

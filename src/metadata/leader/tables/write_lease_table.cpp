@@ -87,6 +87,13 @@ bool WriteLeaseTable::has_range_locked(SessionId session_id, InodeId inode_id, R
   return true;
 }
 
+bool WriteLeaseTable::has_mapping_lease(SessionId session_id, InodeId inode_id, Range range) const {
+  const Holding* holding = find_holding(session_id, inode_id);
+  return holding != nullptr && std::ranges::any_of(holding->list.leases(), [range](const auto& lease) {
+           return is_mapping_order(lease.order()) && Range::from_proto(lease.range()).overlaps(range);
+         });
+}
+
 bool WriteLeaseTable::covers_lease(SessionId session_id, const proto::Recall& recall) const {
   const Holding* holding = find_holding(session_id, recall.inode_id());
   return holding != nullptr && std::ranges::any_of(holding->list.leases(), [&](const auto& lease) {

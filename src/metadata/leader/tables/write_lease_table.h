@@ -27,6 +27,8 @@ class WriteLeaseTable {
   std::set<InodeId> list_inodes() const;
   // True if the session's leases cover every byte of `range`.
   bool has_range_locked(SessionId session_id, InodeId inode_id, Range range) const;
+  // True if a lease of the session that overlaps `range` has a mapping order.
+  bool has_mapping_lease(SessionId session_id, InodeId inode_id, Range range = kWholeFile) const;
   // True if `recall`, as a release, would free anything.
   bool covers_lease(SessionId session_id, const proto::Recall& recall) const;
   // Returns where the first lease of another session at or after `offset` begins, or kUnboundedEnd.

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "admin/clients/client_calls.h"
 #include "simulation/system/support/space_budget_fixture.h"
 
 namespace dcfs {
@@ -12,11 +13,13 @@ namespace {
 
 constexpr OpenFlags kMappable{.is_writable = true, .may_dirty_pages = true};
 constexpr uint64_t kPageCount = 4;
+constexpr ClientId kClientId = 7;
 
 // A client that has one file open and mapped.
 class SimulatedMount : public TestClient, public KernelCache {
  public:
-  SimulatedMount(SimulatedCluster& cluster, InodeId inode, OpenFlags flags) : TestClient(cluster) {
+  SimulatedMount(SimulatedCluster& cluster, InodeId inode, OpenFlags flags, ClientId id = 0)
+      : TestClient(cluster, {.memory_limit = 64 * kMiB, .client_id = id}) {
     get_client().process->run_function([this] { get_file_system().set_kernel_cache(this); });
     handle = open(inode, flags);
     cached_size = get_file_system().get_known_size(inode);
@@ -193,6 +196,118 @@ TEST_F(KernelCacheTest, ACutOffMountDropsItsPagesAndKeepsStoresThatNobodyNeeded)
   EXPECT_TRUE(mount.sync(mount.handle).is_ok());
   EXPECT_EQ(writer_.read(file_.handle, 0, 1), "s");
 }
+
+// Each mount has a shared lock on the file. The first one has written to it, which gave it the write lease.
+class LostStoreTest : public KernelCacheTest {
+ protected:
+  LostStoreTest() {
+    EXPECT_TRUE(storing_mount_.write(storing_mount_.handle, 0, "w").is_ok());
+    EXPECT_TRUE(set_lock(idle_mount_, proto::FileLock::SHARED).is_ok());
+  }
+
+  Result<std::optional<proto::FileLock>> set_lock(TestClient& client, proto::FileLock::Type type) {
+    proto::SetLock::Request request;
+    request.set_inode_id(inode_);
+    request.mutable_lock()->set_type(type);
+    *request.mutable_lock()->mutable_range() = kWholeFile.to_proto();
+    return client.run([&](FileSystem& files) { return files.set_lock(request); });
+  }
+  void store_under_lock() {
+    EXPECT_TRUE(set_lock(storing_mount_, proto::FileLock::SHARED).is_ok());
+    storing_mount_.run_access(0, 1);
+  }
+  void set_isolated(bool is_isolated) { simulator_.set_host_isolated(storing_mount_.get_client().host, is_isolated); }
+  // Returns whether the idle mount still has its lock after that.
+  bool revoke_write_lease() {
+    writer_.read(file_.handle, 0, 1);
+    return set_lock(idle_mount_, proto::FileLock::SHARED).is_ok();
+  }
+
+  SimulatedMount idle_mount_{cluster_, inode_, kMappable};
+  SimulatedMount storing_mount_{cluster_, inode_, kMappable, kClientId};
+};
+
+TEST_F(LostStoreTest, ACutOffMountWithStoresEndsAllLocksOnTheFile) {
+  store_under_lock();
+  set_isolated(true);
+  EXPECT_FALSE(revoke_write_lease());
+  set_isolated(false);
+  EXPECT_FALSE(set_lock(storing_mount_, proto::FileLock::SHARED).is_ok());
+  EXPECT_FALSE(set_lock(writer_, proto::FileLock::EXCLUSIVE)->has_value());
+  simulator_.run_for(10s);
+  EXPECT_TRUE(set_lock(writer_, proto::FileLock::UNLOCKED).is_ok());
+}
+
+TEST_F(LostStoreTest, APageFromBeforeTheLockAndALaterGrantForWritingHideNoStore) {
+  storing_mount_.run_access(kBlockSize);
+  EXPECT_TRUE(set_lock(storing_mount_, proto::FileLock::SHARED).is_ok());
+  storing_mount_.run_access(kBlockSize, 1);
+  EXPECT_TRUE(writer_.write(file_.handle, 0, "x").is_ok());
+  EXPECT_TRUE(storing_mount_.write(storing_mount_.handle, 0, "y").is_ok());
+  set_isolated(true);
+  EXPECT_FALSE(revoke_write_lease());
+}
+
+TEST_F(LostStoreTest, TheRevocationOfOnlyItsLockEndsTheOthersToo) {
+  EXPECT_TRUE(set_lock(idle_mount_, proto::FileLock::UNLOCKED).is_ok());
+  store_under_lock();
+  EXPECT_TRUE(set_lock(idle_mount_, proto::FileLock::SHARED).is_ok());
+  set_isolated(true);
+  simulator_.run_for(4s);
+  EXPECT_FALSE(set_lock(writer_, proto::FileLock::EXCLUSIVE)->has_value());
+  EXPECT_FALSE(set_lock(idle_mount_, proto::FileLock::SHARED).is_ok());
+}
+
+TEST_F(LostStoreTest, AnOwnerThatFoundASharedLockBeforeTheLossGetsNoSharedLock) {
+  store_under_lock();
+  EXPECT_TRUE(set_lock(writer_, proto::FileLock::EXCLUSIVE)->has_value());
+  set_isolated(true);
+  revoke_write_lease();
+  EXPECT_EQ(set_lock(writer_, proto::FileLock::SHARED).get_code(), ErrorCode::kIoError);
+  EXPECT_FALSE(set_lock(writer_, proto::FileLock::EXCLUSIVE)->has_value());
+  EXPECT_TRUE(set_lock(writer_, proto::FileLock::SHARED).is_ok());
+}
+
+TEST_F(LostStoreTest, ADisconnectionThatCommitsTheStoresEndsNoOtherLock) {
+  store_under_lock();
+  storing_mount_.run([&](FileSystem& files) { return files.write_back_pages(inode_); });
+  EXPECT_TRUE(storing_mount_.run([](FileSystem& files) { return files.disconnect(); }).is_ok());
+  EXPECT_TRUE(revoke_write_lease());
+}
+
+TEST_F(LostStoreTest, AnEvictionEndsAllLocksOnTheFile) {
+  store_under_lock();
+  set_isolated(true);
+  SimulatedClient& administrator = cluster_.get_administrator();
+  EXPECT_TRUE(cluster_.run(administrator, [&] { return evict_client(*administrator.cluster, kClientId); }).is_ok());
+  EXPECT_FALSE(set_lock(idle_mount_, proto::FileLock::SHARED).is_ok());
+}
+
+// The parameter is the time from the partition to the crash of the leader.
+class LostStoreFailoverTest : public LostStoreTest, public testing::WithParamInterface<Duration> {
+ protected:
+  bool revoke_write_lease_with_failover() {
+    set_isolated(true);
+    writer_.spawn([this](FileSystem& files) -> Task<> { std::ignore = co_await files.read(file_.handle, 0, 1); });
+    simulator_.run_for(GetParam());
+    crash_leader();
+    return revoke_write_lease();
+  }
+};
+
+TEST_P(LostStoreFailoverTest, TheNextLeaderEndsAllLocks) {
+  store_under_lock();
+  EXPECT_FALSE(revoke_write_lease_with_failover());
+}
+
+TEST_P(LostStoreFailoverTest, LostWritesWithoutAMappingEndNoLock) {
+  EXPECT_TRUE(set_lock(storing_mount_, proto::FileLock::SHARED).is_ok());
+  EXPECT_TRUE(revoke_write_lease_with_failover());
+  set_isolated(false);
+  EXPECT_TRUE(set_lock(storing_mount_, proto::FileLock::SHARED).is_ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, LostStoreFailoverTest, testing::Values(0ms, 4000ms, 8000ms));
 
 TEST_F(KernelCacheTest, ANewLeaderAdmitsNoWriteWhileAMountDropsItsPages) {
   SimulatedMount mount(cluster_, inode_, kReadOnly);

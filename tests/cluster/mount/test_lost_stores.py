@@ -1,0 +1,157 @@
+"""A shared lock tells that a mapped index is current, so no lock may outlast lost stores to its file."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import subprocess
+import sys
+import time
+
+import pytest
+from harness import Cluster, kill_processes, wait_until
+from system_calls import expect_errno, open_descriptor, requires_root, sync_file_system
+from test_mount_restart import crash_and_restart, list_process_ids
+from test_mount_upgrade import is_locked, upgrade_mount
+
+pytestmark = requires_root
+
+# Each script adds the row of each line of its input, unless that is empty, and then prints all rows.
+SQLITE_SCRIPT = """
+import sqlite3, sys
+
+connection = sqlite3.connect("database", isolation_level=None, timeout=20)
+connection.executescript("PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL; CREATE TABLE IF NOT EXISTS rows (id)")
+for line in sys.stdin:
+    if line.strip():
+        connection.execute("INSERT INTO rows VALUES (?)", [int(line)])
+    print(*(row[0] for row in connection.execute("SELECT id FROM rows")), flush=True)
+"""
+# The protocol of LMDB's lock file. Unlike SQLite, it makes no system call after the stores of a commit.
+COUNTER_SCRIPT = """
+import fcntl, mmap, os, sys
+
+data, index = (os.open(name, os.O_CREAT | os.O_RDWR) for name in ("database", "database-shm"))
+try:
+    fcntl.lockf(index, fcntl.LOCK_EX | fcntl.LOCK_NB, 1)
+    os.ftruncate(index, 4096)
+    row_count = mmap.mmap(index, 4096)
+    row_count[0] = os.fstat(data).st_size
+except BlockingIOError:
+    row_count = mmap.mmap(index, 4096)
+fcntl.lockf(index, fcntl.LOCK_SH, 1)
+for line in sys.stdin:
+    if line.strip():
+        os.pwrite(data, bytes([int(line)]), row_count[0])
+        os.fsync(data)
+        row_count[0] += 1
+    print(*os.pread(data, row_count[0], 0), flush=True)
+"""
+with_each_program = pytest.mark.parametrize("script", [SQLITE_SCRIPT, COUNTER_SCRIPT], ids=["sqlite", "counter"])
+
+
+@pytest.fixture(autouse=True)
+def enable_restarts(monkeypatch):
+    monkeypatch.setattr(Cluster, "restarts_mounts", True)
+
+
+@pytest.fixture
+def connect(cluster, script):
+    """Returns a function that starts a process on a mount. Its result runs a request, and gives None on an error."""
+    with contextlib.ExitStack() as stack:
+
+        def start_process(mount):
+            options = {"bufsize": 0, "cwd": mount, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+            process = stack.enter_context(subprocess.Popen([sys.executable, "-c", script], **options))
+            stack.callback(process.kill)
+
+            def run_request(row=""):
+                process.stdin.write(f"{row}\n".encode())
+                line = process.stdout.readline()
+                return [int(text) for text in line.split()] if line else None
+
+            return run_request
+
+        yield start_process
+
+
+def commit_with_dirty_index(writer, mount):
+    """Afterwards the servers have an index with row 0, and only the kernel of `mount` has one with row 1."""
+    assert writer(0) == [0]
+    with open_descriptor(mount, os.O_RDONLY) as directory:
+        sync_file_system(directory)
+    assert writer(1) == [0, 1]
+
+
+def read_index_during_pause(cluster, paused_mount, mount):
+    with cluster.pause_mount(paused_mount):
+        (mount / "database-shm").read_bytes()
+
+
+def kill_with_supervisor(cluster, mount):
+    wait_until(lambda: list_process_ids(mount))
+    process_id = cluster.mount_processes[mount].pid
+    with cluster.pause_mount(mount):
+        children = subprocess.run(["pgrep", "-P", str(process_id)], capture_output=True, check=True).stdout
+        kill_processes([*map(int, children.split()), process_id])
+
+
+@with_each_program
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+def test_a_new_connection_on_the_same_mount_has_all_commits(cluster, mounts, connect, fault):
+    mount, other_mount = mounts
+    writer = connect(mount)
+    commit_with_dirty_index(writer, mount)
+    if fault == "crash":
+        crash_and_restart(mount)
+    else:
+        read_index_during_pause(cluster, mount, other_mount)
+    assert connect(mount)(2) == [0, 1, 2]
+    assert writer(3) is None
+    assert connect(other_mount)() == [0, 1, 2]
+
+
+@with_each_program
+@pytest.mark.parametrize("fault", ["crash", "two_crashes", "end", "pause", "failover", "upgrades"])
+def test_an_idle_connection_on_another_mount_gets_no_old_index(cluster, mounts, connect, fault):
+    mount, other_mount = mounts
+    writer = connect(mount)
+    assert writer() == []
+    idle_connection = connect(other_mount)
+    assert idle_connection() == []
+    commit_with_dirty_index(writer, mount)
+    if fault in ("crash", "two_crashes"):
+        crash_and_restart(mount)
+        if fault == "two_crashes":
+            time.sleep(0.5)
+            crash_and_restart(mount)
+    elif fault == "pause":
+        read_index_during_pause(cluster, mount, other_mount)
+    elif fault == "upgrades":
+        upgrade_mount(mount)
+        assert writer(9) == [0, 1, 9]
+        read_index_during_pause(cluster, mount, other_mount)
+        upgrade_mount(mount)
+        upgrade_mount(other_mount)
+    else:
+        kill_with_supervisor(cluster, mount)
+        if fault == "failover":
+            cluster.kill_servers(cluster.get_status()["metadata"]["leader_servers"][0])
+    assert idle_connection() is None
+    assert connect(other_mount)(2) == ([0, 1, 9, 2] if fault == "upgrades" else [0, 1, 2])
+
+
+def test_lost_writes_without_a_mapping_end_no_lock(cluster, mounts):
+    mount, other_mount = mounts
+    with open_descriptor(other_mount / "file", os.O_CREAT | os.O_RDWR) as reader:
+        fcntl.lockf(reader, fcntl.LOCK_SH)
+        writer = os.open(mount / "file", os.O_RDWR)
+        fcntl.lockf(writer, fcntl.LOCK_SH)
+        os.write(writer, b"lost")
+        crash_and_restart(mount)
+        with cluster.pause_mount(mount):
+            assert os.pread(reader, 4, 0) == b""
+        fcntl.lockf(reader, fcntl.LOCK_UN)
+        assert is_locked(other_mount / "file", fcntl.lockf)
+        with expect_errno(errno.EIO):
+            os.close(writer)
