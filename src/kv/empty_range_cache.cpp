@@ -1,11 +1,45 @@
 #include "kv/empty_range_cache.h"
 
+#include <rocksdb/perf_context.h>
+
+#include <utility>
+
 namespace dcfs::raft {
 namespace {
 
 constexpr size_t kMaxRangeCount = 16384;
+// A run of this many tombstones costs more than the seek that skips it.
+constexpr uint64_t kMinCachedTombstoneCount = 32;
 
 }  // namespace
+
+void EmptyRangeCache::scan(std::string_view begin, std::string_view end, const KeyValueReader::Visitor& visitor,
+                           const ScanFunction& scan_database) {
+  const uint64_t& tombstone_count = rocksdb::get_perf_context()->internal_delete_skipped_count;
+  uint64_t earlier_tombstone_count = tombstone_count;
+  std::string empty_begin(begin);  // The scan has found no key from here on.
+  bool has_skipped_range = false;
+  const auto finish_empty_range = [&](std::string_view empty_end) {
+    if (std::exchange(has_skipped_range, false) ||
+        tombstone_count - earlier_tombstone_count >= kMinCachedTombstoneCount) {
+      add_range({empty_begin, std::string(empty_end)});
+    }
+  };
+  bool should_continue = true;
+  for (std::string position(begin); should_continue && position < end;) {
+    KeyRange range = find_unknown_range(position, end);
+    has_skipped_range |= range.begin != position;
+    scan_database(range.begin, range.end, [&](std::string_view key, std::string_view value) {
+      finish_empty_range(key);
+      empty_begin.assign(key).push_back('\0');
+      should_continue = visitor(key, value);
+      earlier_tombstone_count = tombstone_count;
+      return should_continue;
+    });
+    position = std::move(range.end);
+  }
+  if (should_continue) finish_empty_range(end);
+}
 
 EmptyRangeCache::KeyRange EmptyRangeCache::find_unknown_range(std::string_view begin, std::string_view end) const {
   auto entry = entries_.upper_bound(begin);

@@ -1,7 +1,6 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
-#include <rocksdb/perf_context.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 
@@ -40,8 +39,6 @@ constexpr uint64_t kMaxLevel0FileCount = 36;
 constexpr Duration kBacklogPollInterval = 10ms;
 // Half of an event loop's worker threads, so that syncs do not wait behind prefetches.
 constexpr uint64_t kMaxRunningPrefetchCount = 4;
-// A run of this many tombstones costs more than the seek that skips it.
-constexpr uint64_t kMinCachedTombstoneCount = 32;
 // A table in which nearly all of this many consecutive keys are tombstones is compacted at once.
 constexpr size_t kTombstoneWindowSize = 65536;
 // A store is renamed to this before its files are removed.
@@ -348,33 +345,9 @@ class RocksDbStore : public KeyValueStore {
     co_await run_blocking([database = database_, function = std::move(function)] { database->prefetch(function); });
   }
 
-  // Skips the ranges that are known to be empty, and learns those in which it steps over many tombstones.
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override {
     const raft::DiskReadDetector::Measurement measurement(database_->disk_reads);
-    const uint64_t& tombstone_count = rocksdb::get_perf_context()->internal_delete_skipped_count;
-    uint64_t earlier_tombstone_count = tombstone_count;
-    std::string empty_begin(begin);  // The scan has found no key from here on.
-    bool has_skipped_range = false;
-    const auto finish_empty_range = [&](std::string_view empty_end) {
-      if (std::exchange(has_skipped_range, false) ||
-          tombstone_count - earlier_tombstone_count >= kMinCachedTombstoneCount) {
-        empty_ranges_.add_range({empty_begin, std::string(empty_end)});
-      }
-    };
-    bool should_continue = true;
-    for (std::string position(begin); should_continue && position < end;) {
-      raft::EmptyRangeCache::KeyRange range = empty_ranges_.find_unknown_range(position, end);
-      has_skipped_range |= range.begin != position;
-      reader_.scan(range.begin, range.end, [&](std::string_view key, std::string_view value) {
-        finish_empty_range(key);
-        empty_begin.assign(key).push_back('\0');
-        should_continue = visitor(key, value);
-        earlier_tombstone_count = tombstone_count;
-        return should_continue;
-      });
-      position = std::move(range.end);
-    }
-    if (should_continue) finish_empty_range(end);
+    empty_ranges_.scan(begin, end, visitor, std::bind_front(&Reader::scan, &reader_));
   }
 
   void write(const WriteBatch& batch) override {

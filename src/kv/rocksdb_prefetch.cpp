@@ -38,6 +38,10 @@ std::optional<std::string> PrefetchReader::get(std::string_view key) const {
 }
 
 void PrefetchReader::scan(std::string_view begin, std::string_view end, const Visitor& visitor) const {
+  empty_ranges_.scan(begin, end, visitor, std::bind_front(&PrefetchReader::scan_database, this));
+}
+
+void PrefetchReader::scan_database(std::string_view begin, std::string_view end, const Visitor& visitor) const {
   if (has_missed_ || begin >= end) return;
   const DiskReadDetector::Measurement measurement(detector_);
   const rocksdb::Slice upper_bound(end);

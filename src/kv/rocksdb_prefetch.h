@@ -5,6 +5,7 @@
 #include <atomic>
 #include <chrono>
 
+#include "kv/empty_range_cache.h"
 #include "kv/key_value_store.h"
 
 // What a RocksDB store needs for KeyValueReader::prefetch(). See journal/store-prefetch.md.
@@ -46,10 +47,14 @@ class PrefetchReader : public KeyValueReader {
   bool has_missed() const { return has_missed_; }
 
  private:
+  void scan_database(std::string_view begin, std::string_view end, const Visitor& visitor) const;
+
   rocksdb::DB& database_;
   DiskReadDetector& detector_;
   rocksdb::ReadOptions options_;
   mutable bool has_missed_ = false;
+  // Not the store's, because this reader runs on other threads and may miss keys.
+  mutable EmptyRangeCache empty_ranges_;
 };
 
 }  // namespace dcfs::raft

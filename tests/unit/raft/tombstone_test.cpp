@@ -67,6 +67,27 @@ TEST_F(TombstoneTest, RewritingErasedKeysInAnyOrderStepsOverEachTombstoneOnlyAFe
   }
 }
 
+// The dry run of a commit makes the same scans as the commit.
+TEST_F(TombstoneTest, APrefetchStepsOverEachTombstoneOnlyAFewTimes) {
+  constexpr uint64_t kKeyCount = 2048;
+  set_keys(0, kKeyCount + 1, 1, true);
+  set_keys(0, kKeyCount, 1, false);
+  for (const uint64_t stride : {uint64_t{1}, kKeyCount - 1, uint64_t{683}}) {
+    uint64_t count = 0;
+    const auto scan_successors = [&](const KeyValueReader& reader) {
+      const uint64_t earlier_count = rocksdb::get_perf_context()->internal_delete_skipped_count;
+      for (uint64_t step = 0; step < kKeyCount; ++step) {
+        ASSERT_EQ(list_keys(reader, step * stride % kKeyCount, 2 * kKeyCount, 2), std::vector{make_key(kKeyCount)});
+      }
+      count += rocksdb::get_perf_context()->internal_delete_skipped_count - earlier_count;
+    };
+    simulator.run_task(simulator.create_process(fmt::format("prefetcher-{}", stride)),
+                       [&] { return store->prefetch(scan_successors); });
+    EXPECT_GT(count, 0) << "stride " << stride;
+    EXPECT_LT(count, 40 * kKeyCount) << "stride " << stride;
+  }
+}
+
 TEST_F(TombstoneTest, ScansMatchAModelWhileRangesAreErasedAndWrittenAgain) {
   constexpr uint64_t kKeyCount = 3000;
   std::mt19937_64& random = simulator.get_random();
