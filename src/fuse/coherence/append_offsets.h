@@ -16,9 +16,6 @@ class AppendOffsets {
   explicit AppendOffsets(uint64_t size) { add(size); }
 
   bool contains(uint64_t offset) const { return offset < untracked_end_ || generations_.contains(offset); }
-  uint64_t get_min_offset() const {
-    return untracked_end_ > 0 || generations_.empty() ? 0 : generations_.begin()->first;
-  }
   // True if `offset` is between the lowest and the highest possible offset.
   bool is_within_bounds(uint64_t offset) const;
   // True if a possible offset is below `min_size` or above `max_size`.

@@ -15,31 +15,6 @@ void TruncationGuard::record_attribute_read(InodeId inode, pid_t thread, std::st
   if (file != files_.end() && name == kCapabilitiesAttribute) file->second.announced_threads.insert(thread);
 }
 
-void TruncationGuard::record_failed_write(InodeId inode, pid_t thread, uint64_t request_end, uint64_t min_size) {
-  if (thread != 0) return;
-  File& file = files_.at(inode);
-  file.min_size = std::exchange(file.has_anonymous_failure, true) ? std::min(file.min_size, min_size) : min_size;
-  file.failed_request_end = request_end;
-}
-
-void TruncationGuard::record_min_size(InodeId inode, uint64_t min_size) {
-  File& file = files_.at(inode);
-  file.min_size = std::min(file.min_size, min_size);
-}
-
-// The requests of one call arrive in ascending order.
-void TruncationGuard::record_write_offset(InodeId inode, uint64_t offset) {
-  if (File& file = files_.at(inode); offset < file.failed_request_end) file.has_anonymous_failure = false;
-}
-
-// A write removes only the cached sizes below one that stays.
-void TruncationGuard::record_requested_size(InodeId inode, uint64_t size, const AppendOffsets& cached_sizes) {
-  const auto file = files_.find(inode);
-  if (file == files_.end()) return;
-  const bool exceeds_cached_sizes = size > cached_sizes.get_min_offset() && !cached_sizes.is_within_bounds(size);
-  if (size < file->second.min_size || exceeds_cached_sizes) file->second.has_anonymous_failure = false;
-}
-
 Task<Result<bool>> TruncationGuard::check_attribute_change(InodeId inode, pid_t thread, bool truncates_through_handle,
                                                            bool may_be_cached_size, Semaphore& workers) {
   const auto file = files_.find(inode);

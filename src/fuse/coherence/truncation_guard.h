@@ -6,7 +6,6 @@
 #include <set>
 
 #include "client/file_system.h"
-#include "fuse/coherence/append_offsets.h"
 
 namespace dcfs::fuse {
 
@@ -23,13 +22,7 @@ class TruncationGuard {
   void record_attribute_read(InodeId inode, pid_t thread, std::string_view name);
   // For a write or an allocation.
   void record_write(InodeId inode, pid_t thread) { files_.at(inode).announced_threads.erase(thread); }
-  // The request ends at `request_end`, and the kernel's cached size is at least `min_size`.
-  void record_failed_write(InodeId inode, pid_t thread, uint64_t request_end = 0, uint64_t min_size = 0);
-  // Call it before a successful write removes the cached sizes from `min_size` on, which a failed call can still use.
-  void record_min_size(InodeId inode, uint64_t min_size);
-  // These two forget a failure if the request cannot belong to its call, which has then released the inode's lock.
-  void record_write_offset(InodeId inode, uint64_t offset);
-  void record_requested_size(InodeId inode, uint64_t size, const AppendOffsets& cached_sizes);
+  void record_failed_write(InodeId inode, pid_t thread) { files_.at(inode).has_anonymous_failure |= thread == 0; }
   // For every SETATTR. `truncates_through_handle` tells that it sets only the size, through a file handle, and
   // `may_be_cached_size` that the kernel may have had that size. Fails for a truncation by the kernel. Returns true if
   // the origin of a truncation is unknown, so that it may succeed only if it leaves the size unchanged.
@@ -44,9 +37,6 @@ class TruncationGuard {
     std::set<pid_t> announced_threads;  // Their last request for the file has read security.capability.
     // A write by a thread outside the PID namespace has failed since the last truncation by such a thread.
     bool has_anonymous_failure = false;
-    // Of that failure. An upgrade resets both to 0, which excludes no request.
-    uint64_t failed_request_end = 0;
-    uint64_t min_size = 0;
   };
 
   std::map<InodeId, File> files_;

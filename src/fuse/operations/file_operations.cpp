@@ -241,7 +241,6 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   state_.sizes.end_read_call(request.get_caller().pid);
   const auto inode_lock = state_.pages.record_locking_request(inode);
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
-  state_.truncation_guard.record_write_offset(inode, transfer.offset);
   SplitIoTracker::InFlightRequest in_flight_request(state_.split_io_tracker, inode, transfer.thread_id,
                                                     {transfer.offset, transfer.get_end()}, transfer.is_write);
   // An append at an outdated size belongs elsewhere.
@@ -274,11 +273,10 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
                                                 make_caller(request, state_, file.fh));
       !status.is_ok()) {
     write.record_failure(status);
+    state_.truncation_guard.record_failed_write(inode, request.get_caller().pid);
     ++open_file.failed_append_count;
     open_file.last_append_error = status;
     co_await state_.sizes.record_failed_write(inode, transfer.get_end());
-    state_.truncation_guard.record_failed_write(inode, request.get_caller().pid, transfer.get_end(),
-                                                state_.sizes.get_append_offsets(inode).get_min_offset());
     // A short count includes the earlier requests of the call.
     co_await state_.sizes.prepare_write_reply(
         inode, request.get_caller().pid, {transfer.offset, transfer.offset + in_flight_request.get_written_length()},
@@ -297,7 +295,6 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   }
   co_await state_.sizes.prepare_write_reply(inode, request.get_caller().pid, {transfer.offset, transfer.get_end()},
                                             shrink_count);
-  state_.truncation_guard.record_min_size(inode, state_.sizes.get_append_offsets(inode).get_min_offset());
   state_.sizes.record_write(inode, transfer.get_end(), write.may_append());
   fuse_reply_write(request.release(), length);
   co_return {};

@@ -320,8 +320,6 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
   const std::shared_ptr<void> page_block =
       field_mask & FUSE_SET_ATTR_SIZE ? state_.truncations.begin_request(inode, request.get_caller().pid) : nullptr;
   const bool truncates_through_handle = field_mask == FUSE_SET_ATTR_SIZE && file.fh != 0;
-  if (truncates_through_handle)
-    state_.truncation_guard.record_requested_size(inode, values.st_size, state_.sizes.get_append_offsets(inode));
   const Result<bool> must_keep_size = co_await state_.truncation_guard.check_attribute_change(
       inode, request.get_caller().pid, truncates_through_handle,
       truncates_through_handle && state_.sizes.get_append_offsets(inode).contains(values.st_size), inspection_workers_);

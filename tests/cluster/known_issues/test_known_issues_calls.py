@@ -203,3 +203,16 @@ def test_an_asynchronous_write_at_the_end_succeeds_beside_an_overlapping_one(clu
         result = ring.wait_for_result()
     with expect_known_failure():
         assert result == len(data)
+
+
+@requires_root
+@mark_known_issue("the truncation after a failed write of an invisible caller may be the kernel's")
+def test_a_truncation_from_outside_the_pid_namespace_succeeds_after_a_short_write(cluster):
+    cluster.client_command = [*NEW_PID_NAMESPACE, DCFS]
+    cluster.mount_options.append("unprivileged")
+    with open(cluster.mount() / "array", "wb") as file:
+        for length in (6, 3_000_000):  # The second write has a short count, and is continued.
+            file.write(bytes(length))
+            file.flush()
+        with expect_known_failure(errno.EIO):
+            file.truncate(2_000_000)

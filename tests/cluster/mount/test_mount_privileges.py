@@ -5,6 +5,7 @@ import ctypes
 import errno
 import mmap
 import os
+import random
 import subprocess
 import threading
 import time
@@ -13,6 +14,7 @@ from pathlib import Path
 
 import pytest
 from harness import DCFS, MIB, make_data, run_command
+from io_uring import Ring
 from system_calls import (
     BLOCK_SIZE,
     LIBC,
@@ -25,6 +27,7 @@ from system_calls import (
 from test_asynchronous_appends import pause_mount
 from test_lock_loss import get_errno
 from test_mapping_races import repeat_in_child, requires_x86_64
+from test_mappings import repeat_for
 
 pytestmark = requires_root
 
@@ -86,23 +89,32 @@ def test_sendfile_of_new_bytes_returns_on_a_mount_with_the_proc_of_another_names
         assert os.pread(copy.fileno(), 10, 0) == b"hello"
 
 
-def test_a_truncation_from_outside_the_pid_namespace_succeeds_after_a_failed_write(cluster):
-    cluster.run_client_command("volume create", "small", "--byte-limit", "1MiB")
+@requires_x86_64
+def test_failed_asynchronous_writes_from_outside_the_pid_namespace_truncate_no_append(cluster):
+    other = cluster.mount()
     cluster.client_command = [*NEW_PID_NAMESPACE, DCFS]
     cluster.mount_options.append("unprivileged")
-    mount = cluster.mount()
-    with open(mount / "array", "wb") as file:
-        for length in (6, 3_000_000):  # The second write has a short count, and is continued.
-            file.write(bytes(length))
-            file.flush()
-        file.truncate(2_000_000)
-    for size, expected_errno in ((BLOCK_SIZE, 0), (100 * MIB, errno.EDQUOT)):
-        with open(mount / "small/log", "wb", buffering=0) as file:
-            with expect_errno(errno.EDQUOT):
-                for _ in range(200):
-                    file.write(bytes(MIB // 4))
-                    time.sleep(0.05)
-            assert get_errno(file.truncate, size) == expected_errno
+    mount, block, rings = cluster.mount(), mmap.mmap(-1, BLOCK_SIZE), []
+
+    def fail_write():
+        if not rings:
+            rings.append(Ring(4))
+        rings[0].submit_write(writer, block, 1 << 62)
+        rings[0].wait_for_result()
+        time.sleep(random.uniform(0, 0.004))
+
+    with (
+        open_descriptor(other / "file", os.O_RDWR | os.O_CREAT) as appender,
+        open_descriptor(mount / "file", os.O_RDWR | os.O_DIRECT) as writer,
+        repeat_in_child(fail_write),
+        repeat_in_child(lambda: (os.fstat(writer), time.sleep(random.uniform(0, 0.004)))),
+    ):
+        size = 0
+        for _ in repeat_for(8):
+            size += os.pwrite(appender, b"x" * random.randrange(1, 9000), size)
+            os.fsync(appender)
+            time.sleep(random.choice([0, 0, 0.005]))
+            assert os.fstat(appender).st_size == size
 
 
 @pytest.mark.parametrize("length", [2_000, 60_000])
