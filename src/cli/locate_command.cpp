@@ -4,6 +4,7 @@
 #include "cli/client_tasks.h"
 #include "cli/command.h"
 #include "client/client_runtime.h"
+#include "client/path/path_operations.h"
 #include "codec/stripe_layout.h"
 #include "common/timeouts.h"
 
@@ -19,11 +20,9 @@ struct LocateArguments {
 
 Task<Result<InodeId>> find_regular_file(FileSystem& file_system, std::filesystem::path path) {
   if (!path.is_absolute()) co_return Status(ErrorCode::kInvalidArgument, "the path must start with /");
-  DCFS_CO_ASSIGN_OR_RETURN(auto attributes, co_await file_system.get_attributes(kRootInode));
-  for (const auto& name : path.lexically_normal().relative_path()) {
-    if (name.empty()) continue;
-    DCFS_CO_ASSIGN_OR_RETURN(attributes, co_await file_system.lookup(attributes.inode_id(), name));
-  }
+  const Identity root(/*user_id=*/0, /*group_ids=*/{0}, Identity::kAllCapabilities);
+  library::PathOperations paths(file_system, root);
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await paths.get_attributes(path.native()));
   if (!S_ISREG(attributes.mode())) co_return Status(ErrorCode::kInvalidArgument, "not a regular file");
   co_return attributes.inode_id();
 }

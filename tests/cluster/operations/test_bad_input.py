@@ -118,6 +118,16 @@ def test_a_second_mount_on_one_mount_point_is_refused(cluster):
         assert result.returncode == 1 and f"already mounted on {mount_point}" in result.stderr
 
 
+def test_locate_resolves_a_path_as_a_mount_does(cluster):
+    mount = cluster.mount()
+    (mount / "run/step").mkdir(parents=True)
+    (mount / "run/config").write_bytes(bytes(100))
+    (mount / "config").write_bytes(bytes(7))
+    (mount / "latest").symlink_to("run/step")
+    assert [stripe["length"] for stripe in cluster.locate("/latest/../config")] == [100]
+    assert cluster.run_client_command("locate", "/missing/../config", check=False).returncode == 1
+
+
 def test_config_get_and_locate_explain_a_wrong_name(cluster):
     cluster.run_client_command("config set", "rebuild.grace_period", "7s")
     assert cluster.run_client_command("config get", "Rebuild.Grace_Period").stdout == "7.00 s\n"
