@@ -133,7 +133,6 @@ void define_file(py::module_& module) {
       .def("close", &File::close)
       .def("enable_error_output", &File::enable_error_output)
       .def_property("syncs_on_flush", &File::syncs_on_flush, &File::set_syncs_on_flush)
-      .def_property("syncs_buffer_writes", &File::syncs_buffer_writes, &File::set_syncs_buffer_writes)
       .def_property_readonly("is_closed", &File::is_closed)
       .def_property_readonly("has_failed_write", &File::has_failed_write);
 }

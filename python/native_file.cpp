@@ -29,11 +29,6 @@ py::bytes allocate_bytes(size_t size) {
   return py::reinterpret_steal<py::bytes>(object);
 }
 
-// The buffered files of the module io pass such a view to their raw file.
-bool is_view_of_native_memory(py::handle object) {
-  return PyMemoryView_Check(object.ptr()) && PyMemoryView_GET_BASE(object.ptr()) == nullptr;
-}
-
 }  // namespace
 
 template <typename Function>
@@ -124,12 +119,9 @@ size_t File::read_into(py::handle object, std::optional<int64_t> offset) {
 
 size_t File::write(py::handle object, std::optional<int64_t> offset) {
   const PinnedBuffer data(object, PyBUF_SIMPLE);
-  const bool must_sync = syncs_buffer_writes_ && is_view_of_native_memory(object);
   return record_write_failure([&] {
     return run([&](const dcfs::File& file) {
-      const size_t count = offset ? file.pwrite(data.get_span(), *offset) : file.write(data.get_span());
-      if (must_sync) file.sync();
-      return count;
+      return offset ? file.pwrite(data.get_span(), *offset) : file.write(data.get_span());
     });
   });
 }

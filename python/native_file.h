@@ -37,9 +37,6 @@ class File {
   bool is_closed() const { return file_.get() == nullptr; }
   bool syncs_on_flush() const { return syncs_on_flush_; }
   void set_syncs_on_flush(bool syncs_on_flush) { syncs_on_flush_ = syncs_on_flush; }
-  // If true, write() commits what a buffered file of the module io passes to it, whose flush() calls nothing else.
-  bool syncs_buffer_writes() const { return syncs_buffer_writes_; }
-  void set_syncs_buffer_writes(bool syncs_buffer_writes) { syncs_buffer_writes_ = syncs_buffer_writes; }
   // True once write(), sync() or close() has failed.
   bool has_failed_write() const { return has_failed_write_; }
   // Also prints such failures to stderr from now on, because the caller is a finalizer.
@@ -57,7 +54,6 @@ class File {
   py::object get_client_;
   uint64_t process_key_ = get_process_key();
   bool syncs_on_flush_ = false;
-  bool syncs_buffer_writes_ = false;
   bool has_failed_write_ = false;
   bool is_error_output_enabled_ = false;
 };

@@ -45,6 +45,12 @@ class _WriterName(collections.UserString):
     def __fspath__(self) -> str:
         return self.data
 
+    def __format__(self, specification: str) -> str:
+        return format(self.data, specification)
+
+    def __reduce__(self) -> tuple[type[str], tuple[str]]:
+        return str, (self.data,)
+
 
 class File(io.RawIOBase):
     """An unbuffered binary file. Reads are short only at the end of the file, and writes never. Thread-safe.
@@ -64,7 +70,7 @@ class File(io.RawIOBase):
             error.filename = path
             raise
         if self._is_writable:
-            self._native.syncs_on_flush = self._native.syncs_buffer_writes = _is_worker()
+            self._native.syncs_on_flush = _is_worker()
             flush_at_exit(self)
 
     # These must run no bytecode. An exception from a signal handler would make the buffered file repeat a write that
@@ -148,7 +154,6 @@ def _parse_mode(mode: str) -> int:
 def _add_buffer(raw: File, size: int) -> Any:
     if not raw.writable():
         return io.BufferedReader(raw, size)
-    raw._native.syncs_buffer_writes = False
     if raw.readable():
         return (_SyncingRandom if raw._native.syncs_on_flush else io.BufferedRandom)(raw, size)
     return (_SyncingWriter if raw._native.syncs_on_flush else io.BufferedWriter)(raw, size)

@@ -1,15 +1,17 @@
 """Finds and flushes the text files, buffers and compressors that write to a file, whoever created them."""
 
+import collections
 import contextlib
 import gc
 import io
+import itertools
 import sys
 from collections.abc import Collection
 from typing import Any
 
 # Of CompressedWriter, TextIOWrapper, the buffered files, GzipFile and tar archives, BZ2File and LZMAFile, a member of a
 # ZipFile, and ZipFile.
-_INNER_FILE_ATTRIBUTES = ("_file", "buffer", "raw", "fileobj", "_fp", "_zipfile", "fp")
+_INNER_FILE_ATTRIBUTES = ("_file", "_compressor", "buffer", "raw", "fileobj", "_fp", "_zipfile", "fp")
 # The modules and names of the wrappers that are not derived from IOBase.
 _OTHER_WRAPPER_TYPES = (("zipfile", "ZipFile"), ("tarfile", "TarFile"), ("tarfile", "_Stream"))
 _NATIVE_FILE_BASE: Any = io.IOBase.__base__  # A subclass check against it runs no Python code.
@@ -21,38 +23,53 @@ def _find_types(*names: tuple[str, str]) -> tuple[type, ...]:
     return tuple(candidate for candidate in candidates if isinstance(candidate, type))
 
 
-def _get_inner_file(file: Any, file_types: tuple[type, ...]) -> Any:
-    with contextlib.suppress(Exception):
-        if not issubclass(type(file), file_types):
-            # An OpenFile of fsspec. Only it can tell the file of a compressor such as that of the package zstandard.
-            return file.fobjects[0] if file.compression is not None else None
+def _list_inner_ids(file: Any) -> list[int]:
+    inner_ids = []
     for name in _INNER_FILE_ATTRIBUTES:
         with contextlib.suppress(Exception):  # `file` may be any library's, and detached.
-            if isinstance(inner_file := getattr(file, name), file_types):
-                return inner_file
-    return None
+            inner_ids.append(id(getattr(file, name)))
+    return inner_ids
 
 
-def _list_layer_ids(file: Any, file_types: tuple[type, ...]) -> list[int]:
-    layers = {}
-    while file is not None and id(file) not in layers:
-        layers[id(file)] = file
-        file = _get_inner_file(file, file_types)
-    return list(layers)
+def _find_layers(files: Collection[Any]) -> tuple[dict[int, Any], dict[int, list[int]]]:
+    """Returns each object that may wrap a file, and the ids of those that wrap it directly. Both are by id."""
+    file_types = (_NATIVE_FILE_BASE, *_find_types(*_OTHER_WRAPPER_TYPES))
+    open_file_types = _find_types(("fsspec.core", "OpenFile"))
+    layers: dict[int, Any] = {id(file): file for file in files}
+    outer_ids = collections.defaultdict(list)
+    for item in gc.get_objects():
+        if issubclass(type(item), file_types):
+            layers[id(item)] = item
+        elif issubclass(type(item), open_file_types):
+            # Only this list has the file of a compressor such as that of the package zstandard.
+            for inner, outer in itertools.pairwise(tuple(getattr(item, "fobjects", ()))):
+                layers[id(outer)] = outer
+                outer_ids[id(inner)].append(id(outer))
+    for key, layer in layers.items():
+        for inner_id in _list_inner_ids(layer):
+            if inner_id in layers:
+                outer_ids[inner_id].append(key)
+    return layers, outer_ids
 
 
 def list_with_wrappers(files: Collection[Any]) -> list[Any]:
-    """Returns `files` and their wrappers, each before the file that it writes to. Scans the heap."""
+    """Returns `files` and their wrappers, each before the files that it writes to. Scans the heap."""
     if not files:
         return []
     gc.unfreeze()  # get_objects() omits frozen objects. Freezing again would also keep all current garbage for good.
-    file_ids = set(map(id, files))
-    file_types = (_NATIVE_FILE_BASE, *_find_types(*_OTHER_WRAPPER_TYPES))
-    wrapper_types = (*file_types, *_find_types(("fsspec.core", "OpenFile")))
-    candidates = {id(item): item for item in (*files, *gc.get_objects()) if issubclass(type(item), wrapper_types)}
-    layer_ids = {key: _list_layer_ids(candidate, file_types) for key, candidate in candidates.items()}
-    keys = [key for key in candidates if not file_ids.isdisjoint(layer_ids[key])]
-    return [candidates[key] for key in sorted(keys, key=lambda key: -len(layer_ids[key]))]
+    layers, outer_ids = _find_layers(files)
+    visited_ids, ordered = set(), []
+
+    def add_after_wrappers(key: int) -> None:
+        if key not in visited_ids:
+            visited_ids.add(key)
+            for outer_id in outer_ids[key]:
+                add_after_wrappers(outer_id)
+            ordered.append(layers[key])
+
+    for file in files:
+        add_after_wrappers(id(file))
+    return ordered
 
 
 def write_pending_data(file: Any) -> None:

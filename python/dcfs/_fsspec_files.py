@@ -102,7 +102,6 @@ class TransactionFile(io.BufferedWriter):
         self._target_status = self._check_target()
         mode = 0o666 if self._target_status is None else 0o600
         self._raw = client.open_raw(self._temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
-        self._raw._native.syncs_buffer_writes = False
         super().__init__(self._raw)
 
     def _check_target(self) -> os.stat_result | None:

@@ -470,6 +470,10 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         self.pipe_file(rpath, data)
         callback.relative_update(len(data))
 
+    def pipe(self, path: Any, value: Any = None, **options: Any) -> None:
+        """fsspec refuses a path-like `path`, such as the name of a write-only file."""
+        super().pipe(os.fspath(path) if isinstance(path, os.PathLike) else path, value, **options)
+
     def pipe_file(self, path: str, value: Any, *arguments: Any, **options: Any) -> None:
         if self._intrans or arguments or options:
             super().pipe_file(path, value, *arguments, **options)

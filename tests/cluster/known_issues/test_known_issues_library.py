@@ -27,3 +27,21 @@ worker.join()
     result = run_python(cluster, source)
     with expect_known_failure():
         assert "/log" in result.stderr
+
+
+@mark_known_issue("the flush() of a BufferedWriter only writes to its raw file", is_race=True)
+def test_flush_commits_the_own_buffer_of_a_worker_that_is_terminated(cluster):
+    source = """
+import dcfs, io, multiprocessing, os, signal
+
+def run_worker():
+    log = io.TextIOWrapper(io.BufferedWriter(dcfs.Client().open_raw("/log", os.O_WRONLY | os.O_CREAT, 0o600)))
+    print("record", end="", file=log, flush=True)
+    signal.raise_signal(signal.SIGTERM)
+
+multiprocessing.get_context("fork").Process(target=run_worker).start()
+"""
+    run_python(cluster, source)
+    contents = (cluster.mount() / "log").read_bytes()
+    with expect_known_failure():
+        assert contents == b"record"

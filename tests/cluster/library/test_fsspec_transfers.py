@@ -168,6 +168,18 @@ def test_a_forked_child_with_the_process_id_of_its_ancestor_cannot_write_in_its_
     run_as_process_1(write_in_descendant)
 
 
+def test_the_name_of_a_written_file_is_a_path_for_other_calls(file_system):
+    with file_system.open("/file", "wb") as file:
+        path = file.name
+    file_system.pipe(path, b"data")
+    file_system.copy(path, "/copy")
+    assert file_system.cat(path) == file_system.cat("/copy") == b"data"
+    file_system.mv(path, "/moved")
+    file_system.pipe(path, b"new")
+    file_system.rm(path)
+    assert sorted(file_system.ls("/", detail=False)) == ["/copy", "/moved"]
+
+
 class OpaqueCompressor:
     """Like that of the package zstandard, it is no IOBase, and has no attribute for its file."""
 
@@ -185,8 +197,12 @@ def test_a_transaction_completes_the_compressors_that_fsspec_adds(file_system, m
         files = [fsspec.core.OpenFile(file_system, f"/{name}", "wb", name).open() for name in ("zip", "opaque")]
         for file in files:
             file.write(b"data")
-    with file_system.open("/zip", compression="zip") as archive:
-        assert (archive.read(), file_system.cat("/opaque")) == (b"data", b"data")
+        text_file = file_system.open("/text", "w", compression="zip")
+        text_file.write("data")
+    assert file_system.cat("/opaque") == b"data"
+    for path in ("/zip", "/text"):
+        with file_system.open(path, compression="zip") as archive:
+            assert archive.read() == b"data"
 
 
 def test_a_nested_transaction_is_refused_and_leaves_the_outer_one_intact(file_system):

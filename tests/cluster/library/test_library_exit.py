@@ -249,6 +249,9 @@ def write_files():
     files.extend(opener.open() for opener in openers)
     archives = [zipfile.ZipFile(file_system.client.open(path, "wb"), "w") for path in ("/closed.zip", "/open.zip")]
     archives[0].writestr("member", "contents")
+    files.append(io.TextIOWrapper(file_system.open("/own-text.zip", "wb", compression="zip")))
+    openers.append(fsspec.open("dcfs:///own-text.opaque", "wb", compression="opaque"))
+    files.append(io.TextIOWrapper(openers[-1].open()))
     files.append(io.TextIOWrapper(archives[1].open("member", "w")))
     archives.append(tarfile.open(fileobj=file_system.client.open("/stream.tar.gz", "wb"), mode="w|gz"))
     member = tarfile.TarInfo("member")
@@ -277,8 +280,8 @@ else:
         "/text.xz": lzma.decompress,
         "/text.bz2": bz2.decompress,
         "/text.gz": gzip.decompress,
-        "/text.opaque": bytes,
-        **dict.fromkeys(["/text.zip", "/closed.zip", "/open.zip"], read_zip_member),
+        **dict.fromkeys(["/text.opaque", "/own-text.opaque"], bytes),
+        **dict.fromkeys(["/text.zip", "/own-text.zip", "/closed.zip", "/open.zip"], read_zip_member),
         "/stream.tar.gz": read_tar_member,
     }
     contents = {path: decode(read_file(client, path)) for path, decode in decoders.items()}
@@ -353,21 +356,6 @@ if __name__ == "__main__":
 """
     run_python(cluster, source, start_method)
     assert read_file(client, "/log") == b"pool"
-
-
-def test_flush_commits_the_own_buffer_of_a_worker_that_is_terminated(cluster, client):
-    source = """
-import dcfs, io, multiprocessing, os, signal
-
-def run_worker():
-    log = io.TextIOWrapper(io.BufferedWriter(dcfs.Client().open_raw("/log", os.O_WRONLY | os.O_CREAT, 0o600)))
-    print("record", end="", file=log, flush=True)
-    signal.raise_signal(signal.SIGTERM)
-
-multiprocessing.get_context("fork").Process(target=run_worker).start()
-"""
-    run_python(cluster, source)
-    assert read_file(client, "/log") == b"record"
 
 
 def test_the_standard_error_file_of_a_worker_gets_the_cause_of_its_exit(cluster):

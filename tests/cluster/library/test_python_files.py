@@ -5,6 +5,7 @@ import gc
 import gzip
 import io
 import os
+import pickle
 import re
 import sys
 import threading
@@ -80,6 +81,7 @@ def test_the_name_of_a_buffered_writer_is_no_local_path(client):
         assert not any(isinstance(writer.name, str | bytes) for writer in (file, own_buffer))
         assert (str(file.name), os.path.basename(file.name)) == ("/file.parquet", "file.parquet")
         assert file.name.endswith(".parquet") and client.exists(file.name)
+        assert (f"{file.name:>14}", type(pickle.loads(pickle.dumps(file.name)))) == (" /file.parquet", str)
 
 
 def test_calls_agree_with_os(client, tmp_path):
