@@ -1,4 +1,4 @@
-# A forked worker's buffered write to an inherited file is dropped without a message (open)
+# A forked worker's buffered write to an inherited file is dropped without a message (L150, open)
 
 - **Found by** a tester (a model).
 - **Symptom.** The write succeeds, and the worker returns with exit code 0. `flush` and `close` do raise `ChildProcessError`. A local file loses such a write too.

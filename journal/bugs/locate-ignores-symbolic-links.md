@@ -1,4 +1,4 @@
-# `dcfs locate` showed another file for a path with a symbolic link (L150)
+# `dcfs locate` showed another file for a path with a symbolic link (L151)
 
 - **Found by** a tester (a model).
 - **Symptom.** `/link/../file` gave the pieces of `/file`, and any other path through a link gave "not a directory".

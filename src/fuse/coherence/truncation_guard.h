@@ -37,6 +37,8 @@ class TruncationGuard {
     std::set<pid_t> announced_threads;  // Their last request for the file has read security.capability.
     // A write by a thread outside the PID namespace has failed since the last truncation by such a thread.
     bool has_anonymous_failure = false;
+    // How often such threads have read security.capability, less their truncations through a handle.
+    size_t anonymous_announcement_count = 0;
   };
 
   std::map<InodeId, File> files_;

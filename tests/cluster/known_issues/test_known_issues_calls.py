@@ -9,8 +9,10 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from harness import DCFS, MIB, Cluster, run_dcfs
+import pytest
+from harness import DCFS, MIB, Cluster, kill_processes, run_command, run_dcfs
 from io_uring import Ring
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import (
@@ -27,7 +29,7 @@ from teams import mount_as_team
 from test_concurrent_renames import CLIENT_COUNT, ROUND_COUNT, race_renames
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import repeat_for
-from test_mount_privileges import NEW_PID_NAMESPACE
+from test_mount_privileges import NEW_PID_NAMESPACE, append_beside_failing_writes
 from test_mount_restart import list_and_crash, read_entries
 from test_split_calls import FILE_SIZE, copy_with_sendfile
 
@@ -216,3 +218,47 @@ def test_a_truncation_from_outside_the_pid_namespace_succeeds_after_a_short_writ
             file.flush()
         with expect_known_failure(errno.EIO):
             file.truncate(2_000_000)
+
+
+@requires_root
+@requires_x86_64
+@mark_known_issue("a read of security.capability looks like the start of a truncation", is_race=True)
+def test_writes_with_a_bad_buffer_beside_getxattr_truncate_no_append(cluster):
+    def inspect_file(descriptor):
+        os.fstat(descriptor)
+        with contextlib.suppress(OSError):
+            os.getxattr(descriptor, "security.capability")
+
+    are_appends_kept = append_beside_failing_writes(cluster, errno.EFAULT, inspect_file)
+    with expect_known_failure():
+        assert are_appends_kept
+
+
+@mark_known_issue("no process is left to start a successor")
+def test_a_mount_outlasts_the_end_of_its_service(cluster, monkeypatch):
+    """systemd kills the supervisor when the main process of the service has crashed."""
+    monkeypatch.setattr(Cluster, "restarts_mounts", True)
+    mount = cluster.mount()
+    process_id = cluster.mount_processes[mount].pid
+    with cluster.pause_mount(mount):
+        children = [path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/children")]
+        kill_processes([*map(int, " ".join(children).split()), process_id])
+    with expect_known_failure(errno.ENOTCONN, errno.ECONNABORTED):
+        assert os.listdir(mount) == []
+
+
+@requires_root
+@pytest.mark.usefixtures("private_mount_namespace")
+@mark_known_issue("the mount opens its own files to change their cached sizes", is_race=True)
+def test_an_unused_mount_can_be_unmounted_beside_truncations(cluster):
+    other = cluster.mount()
+    (other / "file").touch()
+    with repeat_in_child(lambda: [os.truncate(other / "file", size) for size in (MIB, 1)]):
+        for _ in repeat_for(5):
+            mount = cluster.mount()
+            with open(mount / "file", "rb"):
+                time.sleep(0.01)
+            result = run_command("umount", "--no-canonicalize", mount, check=False)
+            with expect_known_failure():
+                assert "busy" not in result.stderr
+            assert result.returncode == 0, result.stderr

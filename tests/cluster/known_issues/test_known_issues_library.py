@@ -2,8 +2,10 @@
 
 import signal
 
+from harness import import_package
 from known_issue import expect_known_failure, mark_known_issue
 from library_programs import run_python
+from test_close_timeouts import measure_failing_close
 from test_library_resources import exhaust_heap
 
 
@@ -45,3 +47,17 @@ multiprocessing.get_context("fork").Process(target=run_worker).start()
     contents = (cluster.mount() / "log").read_bytes()
     with expect_known_failure():
         assert contents == b"record"
+
+
+@mark_known_issue("the disconnection waits for the writes that the close has waited for")
+def test_the_close_of_the_last_file_of_a_client_fails_after_one_timeout(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    with import_package().Client(cluster.config) as client:
+        file = client.open("/file", "wb", buffering=0)
+    file.write(b"data")
+    for server_id in range(5):
+        cluster.signal_server(server_id, signal.SIGKILL)
+    duration = measure_failing_close(file.close)
+    with expect_known_failure():
+        assert duration < 45

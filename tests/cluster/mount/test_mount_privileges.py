@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 from harness import DCFS, MIB, make_data, run_command
-from io_uring import Ring
+from io_uring import IORING_OP_WRITE, Ring
 from system_calls import (
     BLOCK_SIZE,
     LIBC,
@@ -89,8 +89,8 @@ def test_sendfile_of_new_bytes_returns_on_a_mount_with_the_proc_of_another_names
         assert os.pread(copy.fileno(), 10, 0) == b"hello"
 
 
-@requires_x86_64
-def test_failed_asynchronous_writes_from_outside_the_pid_namespace_truncate_no_append(cluster):
+def append_beside_failing_writes(cluster, error_number, inspect_file):
+    """Returns whether all appends are kept. The writes come from outside the PID namespace of another mount."""
     other = cluster.mount()
     cluster.client_command = [*NEW_PID_NAMESPACE, DCFS]
     cluster.mount_options.append("unprivileged")
@@ -99,7 +99,10 @@ def test_failed_asynchronous_writes_from_outside_the_pid_namespace_truncate_no_a
     def fail_write():
         if not rings:
             rings.append(Ring(4))
-        rings[0].submit_write(writer, block, 1 << 62)
+        if error_number == errno.EFBIG:
+            rings[0].submit_write(writer, block, 1 << 62)
+        else:
+            rings[0].submit_entry(IORING_OP_WRITE, writer, 1 << 40, BLOCK_SIZE, BLOCK_SIZE, 0)  # An unmapped address.
         rings[0].wait_for_result()
         time.sleep(random.uniform(0, 0.004))
 
@@ -107,14 +110,22 @@ def test_failed_asynchronous_writes_from_outside_the_pid_namespace_truncate_no_a
         open_descriptor(other / "file", os.O_RDWR | os.O_CREAT) as appender,
         open_descriptor(mount / "file", os.O_RDWR | os.O_DIRECT) as writer,
         repeat_in_child(fail_write),
-        repeat_in_child(lambda: (os.fstat(writer), time.sleep(random.uniform(0, 0.004)))),
+        repeat_in_child(lambda: (inspect_file(writer), time.sleep(random.uniform(0, 0.004)))),
     ):
         size = 0
         for _ in repeat_for(8):
             size += os.pwrite(appender, b"x" * random.randrange(1, 9000), size)
             os.fsync(appender)
             time.sleep(random.choice([0, 0, 0.005]))
-            assert os.fstat(appender).st_size == size
+            if os.fstat(appender).st_size != size:
+                return False
+    return True
+
+
+@requires_x86_64
+@pytest.mark.parametrize("error_number", [errno.EFBIG, errno.EFAULT])
+def test_failed_asynchronous_writes_from_outside_the_pid_namespace_truncate_no_append(cluster, error_number):
+    assert append_beside_failing_writes(cluster, error_number, os.fstat)
 
 
 @pytest.mark.parametrize("length", [2_000, 60_000])
