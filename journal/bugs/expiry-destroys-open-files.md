@@ -8,6 +8,8 @@
 - **Cost.** Deleted files that were open keep their space until the credential is extended or revoked. After a failover in the first 5 minutes, the shard cannot tell the cached files from the open ones, and keeps both.
 - **Second fix.** A tester (a model) lost the file if the leader changed before it had logged the session's list, as in each recovery. Such a session now keeps the orphans in its credential's volumes that it has kept for its first 5 minutes.
   The placeholder of a recovery keeps its orphans while any credential is suspended. Tests: `AnExpiredCredentialKeepsItsUnlinkedFileIfTheLeaderChangesAtTheExpiry`, `ASuspendedCredentialKeepsItsUnlinkedFileAfterARestore`.
-- **Open (L91).** After those 5 minutes, a deletion destroys an open file that no list names: any such file after that change of leader, and otherwise one that was opened within 0.5 s of the expiry.
-  Keeping every older file would let a forgotten credential fill the cluster. The client would have to send its list with a refused key (`AnExpiredCredentialKeepsAFileThatIsDeletedLongAfterTheLeaderChanged`).
+- **Third fix (L91).** After those 5 minutes, a deletion destroyed the open file. A session without a list now keeps every older file in its credential's volumes, until an extension or a revocation.
+  That is at most what those volumes held at the change of leader. Test: `AnExpiredCredentialKeepsAFileThatIsDeletedLongAfterTheLeaderChanged`.
+- **Open (L91).** A file that was opened after the session's last renewal is in no list (`AnExpiredCredentialKeepsAFileThatWasOpenedAfterItsLastRenewal`). Neither is one that a suspended credential's client had open at a recovery of its shard.
+  An `open` of a cached file sends nothing, so the shard would have to keep all cached files in every expiry, and after a recovery all files. The client could send its list with the refused key, but it could not find a new leader: that key gets no map and no Raft status.
 - **Tests.** `CredentialTest`: `AnExpiredCredentialKeepsOnlyItsOpenFilesUntilItIsExtended`, `TheRevocationOfAnExpiredCredentialFreesItsOpenFiles` and `AnExpiryEndsAWaitForALockAndReleasesTheHeldLocks`.

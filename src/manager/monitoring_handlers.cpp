@@ -97,7 +97,9 @@ Leader::Answer<proto::ReportLostWriters> Leader::handle(proto::ReportLostWriters
 Leader::Answer<proto::RecordBackup> Leader::handle(proto::RecordBackup::Request request) {
   if (!state_.get_map().has_feature(features::kBackupTime))
     co_return make_error(ErrorCode::kUnsupported, "RecordBackup needs feature level {}", features::kBackupTime.level);
-  const int64_t time_ns = Executor::get_current().get_wall_time() - request.age_ms() * 1ms / 1ns;
+  const int64_t time_ns = request.age_ms() == kReleasedBackupAge
+                              ? 0
+                              : Executor::get_current().get_wall_time() - request.age_ms() * 1ms / 1ns;
   co_await commit_edit([time_ns](StateUpdate& update) { update.edit_cluster().set_last_backup_time_ns(time_ns); });
   co_return proto::RecordBackup::Response();
 }

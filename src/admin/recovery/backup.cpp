@@ -168,7 +168,8 @@ Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId c
 }
 
 Task<Status> release_backup(ClusterClient& cluster) {
-  return call_shards<proto::ReleaseBackupPins>(
+  DCFS_CO_RETURN_IF_ERROR(co_await clear_backup_time(cluster, kShardTimeout));
+  co_return co_await call_shards<proto::ReleaseBackupPins>(
       cluster, cluster.get_map().get_shard_count(), [](ShardId, auto& request) {
         request.mutable_release()->set_last_log_index(std::numeric_limits<uint64_t>::max());
         request.mutable_release()->set_ends_protection(true);

@@ -214,7 +214,9 @@ void close_absent_sessions(Leadership& leadership) {
     const Duration silence = leadership.sessions.get_silence(*session);
     if (!leadership.sessions.is_absent(*session) || session->is_closing) continue;
     if (session->write_leased_file_count > 0 && silence < kMaxWriterAbsence) continue;
-    if (leadership.sessions.awaits_credential(*session) && !session->get_listed_inodes().empty()) continue;
+    const bool is_list_unknown = session->renewal_number == 0 && session->last_untracked_inode_id != 0;
+    if (leadership.sessions.awaits_credential(*session) && (is_list_unknown || !session->get_listed_inodes().empty()))
+      continue;
     if (!try_prepare_closure(leadership, session_id)) continue;
     DCFS_LOG_INFO("shard {} closes session {} of host {:?} after {} of silence", leadership.shard_id, session_id,
                   session->host_name, format_duration(silence));

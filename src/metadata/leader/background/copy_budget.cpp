@@ -1,5 +1,6 @@
 #include "metadata/leader/background/copy_budget.h"
 
+#include "cluster/backup_time.h"
 #include "cluster/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
@@ -154,6 +155,7 @@ Task<Status> CopyBudget::release_backup() {
   DCFS_LOG_WARNING("{}", event.descriptions(0));
   DCFS_CO_RETURN_IF_ERROR(
       co_await leadership_.cluster.call_leader<proto::RecordEvents>(kManagerRaftGroup, event, timeouts::kCallTimeout));
+  DCFS_CO_RETURN_IF_ERROR(co_await clear_backup_time(leadership_.cluster, timeouts::kCallTimeout));
   proto::ReleaseBackupPins::Request request;
   request.mutable_release()->set_last_log_index(std::numeric_limits<uint64_t>::max());
   request.mutable_release()->set_ends_protection(true);

@@ -239,8 +239,10 @@ Task<> revoke_leases_periodically(Leadership& leadership) {
   }
 }
 
-// If no leader has logged the list of a session that awaits its credential, the orphans in that credential's volumes
-// replace it. Keeping all older files instead could fill the cluster, because the credential may never be extended.
+// If no leader has logged the list of a session that awaits its credential, it may have any older file in that
+// credential's volumes open. This lists the new orphans among them, and so releases the others. A recovery's
+// placeholder has no volumes, and keeps only the orphans of its first minutes, because a credential may never be
+// extended.
 void bound_unknown_open_inodes(Leadership& leadership) {
   for (const auto& [session_id, session] : leadership.sessions.collect_irregular_sessions()) {
     if (session->renewal_number != 0 || session->last_untracked_inode_id == 0 ||
@@ -248,15 +250,18 @@ void bound_unknown_open_inodes(Leadership& leadership) {
       continue;
     }
     const auto* credential = leadership.cluster.get_map().get_credentials().find(session->credential_id);
+    uint64_t orphan_mark = session->inherited_orphan_mark;
     for (const auto& [inode_id, orphan] : leadership.orphans) {
-      if (!session->may_have_opened(inode_id, orphan)) continue;
+      orphan_mark = std::max(orphan_mark, orphan.log_index());
+      if (session->exposures.contains(inode_id) || !session->may_have_opened(inode_id, orphan)) continue;
       const auto inode = read_inode(leadership.get_state(), inode_id);
       if (credential == nullptr || !inode.is_ok() ||
           check_grant(*credential, inode->attributes().volume_id(), /*is_write=*/false).is_ok()) {
         session->exposures.emplace(inode_id, session->last_sent_mark);
       }
     }
-    session->last_untracked_inode_id = 0;
+    session->inherited_orphan_mark = orphan_mark;
+    if (session->credential_id == 0) session->last_untracked_inode_id = 0;
   }
 }
 

@@ -543,6 +543,24 @@ TEST(DeletionFenceTest, AnInterruptedRecoveryIsRepeatedWithoutAServerThatWasToGe
   ASSERT_OK(fixture.recover_quorum());
 }
 
+TEST(DeletionFenceTest, DestroyedServersOfABackupCanBeRemovedAfterTheGracePeriodOfAMassFailure) {
+  RecoveryFixture fixture(make_options(14));
+  write_files(fixture);
+  ASSERT_OK(fixture.back_up());
+  fixture.crash_servers(list_servers(10, 14));
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  ASSERT_OK(fixture.restore());
+  SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
+  const auto remove_server = [&](ServerId id) {
+    return fixture.cluster.run(
+        client, [&] { return set_service_mode(*client.cluster, {id}, proto::REMOVED, /*is_forced=*/true); });
+  };
+  fixture.run_for(30s);
+  EXPECT_THAT(remove_server(10).get_message(), HasSubstr("wait until it is out"));
+  fixture.run_for(10min);
+  for (const ServerId id : list_servers(10, 14)) ASSERT_OK(remove_server(id));
+}
+
 TEST(DeletionFenceTest, TheNextRunLiftsTheFenceOfARecoveryThatWasKilled) {
   RecoveryFixture fixture(make_options(12));
   write_files(fixture);

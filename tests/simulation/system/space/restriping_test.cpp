@@ -173,6 +173,7 @@ TEST(BackupSpaceTest, PinsGiveWayToTheRedundancyOfLiveFiles) {
   back_up_metadata(fixture.cluster);
   for (const ServerId id : {9, 10, 11}) ASSERT_TRUE(fixture.lose_servers({id})) << id;
   EXPECT_EQ(fixture.cluster.get_status()->pinned_raw_bytes(), 0);
+  EXPECT_FALSE(fixture.cluster.get_status()->has_backup_age_ms());
   EXPECT_EQ(fixture.add_file().get_message(), "");
   fixture.expect_contents();
 }

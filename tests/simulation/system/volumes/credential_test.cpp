@@ -505,8 +505,9 @@ TEST_F(CredentialTest, AnExpiredCredentialKeepsItsUnlinkedFileIfTheLeaderChanges
   EXPECT_EQ(cluster.run(team, [&] { return team.file_system->read(handle, 0, 1); }).get_status().get_message(), "");
 }
 
-// A known issue (L91): the next leader has no list of the session's open files.
+// The next leader has no list of the session's open files.
 TEST_F(CredentialTest, AnExpiredCredentialKeepsAFileThatIsDeletedLongAfterTheLeaderChanged) {
+  write_file("/foreign/file", 1000);
   SimulatedClient& team = add_team("team", {"own:ro"}, 1h);
   const FileHandle handle = *cluster.run(team, [&] { return team.file_system->open(own_file, kReadOnly); });
   ASSERT_TRUE(update_team("team", /*revokes=*/false, 10s).is_ok());
@@ -518,11 +519,57 @@ TEST_F(CredentialTest, AnExpiredCredentialKeepsAFileThatIsDeletedLongAfterTheLea
   run_for(10s);
   team.process->resume();
   run_for(330s);
+  write_file("/own/later", 2000);
+  for (const char* path : {"/own/file", "/own/later", "/foreign/file"}) remove_file(path);
+  run_for(10s);
+  EXPECT_EQ(get_unlinked_bytes(), 100'000);
+  crash_servers(server_ids);
+  start_servers(server_ids);
+  run_for(30s);
+  ASSERT_TRUE(update_team("team", /*revokes=*/false, 1h).is_ok());
+  EXPECT_EQ(cluster.run(team, [&] { return team.file_system->read(handle, 0, 1); }).get_status().get_message(), "");
+  ASSERT_TRUE(cluster.run(team, [&] { return team.file_system->close(handle); }).is_ok());
+  run_for(10s);
+  EXPECT_EQ(get_unlinked_bytes(), 0);
+}
+
+// A known issue (L91): the session's last list precedes the call of open().
+TEST_F(CredentialTest, AnExpiredCredentialKeepsAFileThatWasOpenedAfterItsLastRenewal) {
+  SimulatedClient& team = add_team("team", {"own:ro"}, 1h);
+  ASSERT_EQ(read_own_file(team), ErrorCode::kOk);
+  ASSERT_TRUE(update_team("team", /*revokes=*/false, 10s).is_ok());
+  const FileHandle handle = *cluster.run(team, [&] { return team.file_system->open(own_file, kReadOnly); });
+  team.process->pause();
+  run_for(10s);
+  team.process->resume();
+  run_for(330s);
   remove_file("/own/file");
   run_for(10s);
   ASSERT_TRUE(update_team("team", /*revokes=*/false, 1h).is_ok());
   const bool is_readable = cluster.run(team, [&] { return team.file_system->read(handle, 0, 1); }).is_ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+}
+
+// A known issue (U10).
+TEST_F(CredentialTest, ARestoreOnDrivesThatMissedTheRevocationDoesNotReviveTheSharedClient) {
+  ASSERT_TRUE(back_up().is_ok());
+  std::vector<ServerId> other_ids = list_running_servers();
+  const std::vector<ServerId> absent_ids{other_ids.end() - 2, other_ids.end()};
+  other_ids.resize(other_ids.size() - 2);
+  crash_servers(absent_ids);
+  run_for(5s);
+  ASSERT_TRUE(update_team("shared-client", /*revokes=*/true).is_ok());
+  crash_servers(other_ids);
+  start_servers(absent_ids);
+  erase_stores(absent_ids, "");
+  recovery::RecoveryOptions options = make_options(true, absent_ids);
+  options.is_forced = true;
+  ASSERT_EQ(run_recovery(options).get_message(), "");
+  SimulatedClient& client = cluster.add_unconnected_client(Role::kClient);
+  const Address& address = cluster.get_server(absent_ids.front()).record.address();
+  const bool is_served =
+      cluster.run(client, [&] { return client.endpoint->call<proto::DescribeServer>(address, {}); }).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
 }
 
 TEST_F(CredentialTest, ASuspendedCredentialKeepsItsUnlinkedFileAfterARestore) {
