@@ -108,6 +108,8 @@ proto::RestoreMarks make_credential_marks(const ClusterMap& map, uint64_t since_
     // A real restore may use the drives of a rehearsal, which therefore lifts no revocation on them.
     if (credential.id() == 0 && credential.state() == proto::CredentialRecord::ACTIVE && get_lineage(map).is_rehearsal)
       return true;
+    // The suspension by a restore on blank drives is no revocation.
+    if (credential.id() == 0 && credential.state() == proto::CredentialRecord::SUSPENDED) return true;
     add_credential(credential, marks);
     // A recovery gives every record its first epoch, so their order is unknown.
     if (is_revoked_team(credential) && credential.epoch() > map.get_published_first_term(kManagerRaftGroup))

@@ -122,10 +122,11 @@ Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId c
     co_return Status(ErrorCode::kUnavailable, describe_unfinished_recovery(status.shards_awaiting_repair(0)));
   DCFS_CO_RETURN_IF_ERROR(co_await cluster.wait_for_map(timeouts::kLongCallTimeout));
   if (is_foreign_backup(path, cluster_id, cluster.get_map())) {
-    co_return make_error(ErrorCode::kAlreadyExists,
-                         "{} was not replaced, because it is a backup of another cluster, `dcfs init` or copy: delete "
-                         "it, or choose another path",
-                         path.string());
+    co_return make_error(
+        ErrorCode::kAlreadyExists,
+        "{} was not replaced, because it is no backup, or is a backup of another cluster, `dcfs init` or copy: delete "
+        "it, or choose another path",
+        path.string());
   }
   const auto protect_stripes = [&](const std::vector<RemoteExport>& exports) {
     return call_shards<proto::ProtectBackup>(cluster, exports.size() - 1, [&exports](ShardId shard, auto& request) {

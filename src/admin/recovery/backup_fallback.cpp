@@ -132,11 +132,11 @@ bool should_fall_back(const CompactedFile& file, const Presences& presences) {
     return std::ranges::count(stripes, presence,
                               [&](const proto::Stripe& stripe) { return presences.at(stripe.id()); });
   };
-  const auto freed_count = count_stripes(file.survivor_stripes, StripePresence::kFreed);
-  if (freed_count == 0 || count_stripes(file.backup_stripes, StripePresence::kFreed) > 0) return false;
-  return freed_count == std::ssize(file.survivor_stripes) ||
-         (is_unchanged(file) &&
-          count_stripes(file.backup_stripes, StripePresence::kReadable) == std::ssize(file.backup_stripes));
+  const auto stripe_count = std::ssize(file.survivor_stripes);
+  if (count_stripes(file.survivor_stripes, StripePresence::kReadable) == stripe_count ||
+      count_stripes(file.backup_stripes, StripePresence::kReadable) < std::ssize(file.backup_stripes))
+    return false;
+  return is_unchanged(file) || count_stripes(file.survivor_stripes, StripePresence::kFreed) == stripe_count;
 }
 
 // The backup's references are counted first, so that no stripe of both versions is released.
@@ -167,7 +167,7 @@ void replace_extents(metadata::Update& update, const MemoryStore& backup_store, 
 }
 
 std::string describe_fallback(const CompactedFile& file) {
-  return fmt::format("File {:?} (inode {}) has the backup's stripes, because the replica's were freed. {}",
+  return fmt::format("File {:?} (inode {}) has the backup's stripes, because the replica's cannot be read. {}",
                      file.survivor.inode.link().name(), file.survivor.inode.attributes().inode_id(),
                      is_unchanged(file) ? "Its contents are the same." : "Lost: its writes since the backup.");
 }

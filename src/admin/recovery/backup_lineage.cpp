@@ -22,7 +22,7 @@ bool is_foreign_backup(const std::filesystem::path& path, const ClusterId& clust
   std::error_code error;
   if (!std::filesystem::is_regular_file(path, error)) return false;
   const Result<BackupReader> backup = BackupReader::open(path);
-  if (!backup.is_ok()) return false;
+  if (!backup.is_ok()) return backup.get_code() == ErrorCode::kInvalidArgument;
   if (backup->get_header().cluster_id() != cluster_id) return true;
   const Result<BackupLineage> stored = read_lineage(&*backup);
   if (!stored.is_ok() || !stored->id) return false;

@@ -12,8 +12,8 @@ struct BackupLineage {
 
 // Returns an empty one if `backup` is null.
 Result<BackupLineage> read_lineage(const BackupReader* backup);
-// True if `path` is an intact backup that one of the cluster of `map` must not replace: it is of another cluster,
-// `dcfs init` or copy, or of the original of this rehearsal.
+// True if `path` is a file that a backup of the cluster of `map` must not replace: it has other contents than a backup,
+// or is an intact one of another cluster, `dcfs init` or copy, or of the original of this rehearsal.
 bool is_foreign_backup(const std::filesystem::path& path, const ClusterId& cluster_id, const ClusterMap& map);
 
 }  // namespace dcfs::recovery

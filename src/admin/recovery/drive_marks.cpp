@@ -69,7 +69,6 @@ SurveyedMarks collect_marks(const DriveSurveys& drives, const ClusterMap& map) {
         surveyed.are_drives_blank = false;
       if (!drive.has_restore_marks() || marks.init_id() != surveyed.credentials.init_id()) continue;
       surveyed.has_marks = true;
-      surveyed.are_drives_blank = false;
       if (marks.credential_epoch() > named_epoch && names_all_revocations(marks, map))
         named_epoch = marks.credential_epoch();
       merge_restore_marks(marks, surveyed.credentials);

@@ -10,10 +10,17 @@ namespace {
 
 constexpr size_t kMaxStripesPerCall = 4096;
 
-bool is_drive_surveyed(const DriveSurveys& drives, const proto::DriveRecord* record) {
-  const auto survey = record == nullptr ? drives.end() : drives.find(record->server_id());
-  return survey != drives.end() &&
-         std::ranges::count(survey->second.drives(), record->format_id(), &proto::SurveyDrives::Drive::format_id) > 0;
+// Any other drive may have pieces, whether or not a group lists it. Only a manager that is not lost knows all drives.
+bool are_all_drives_surveyed(const SearchScope& scope) {
+  const auto is_surveyed = [&](const auto& entry) {
+    const proto::DriveRecord& drive = entry.second;
+    const proto::ServerRecord* server = scope.map.get_servers().find(drive.server_id());
+    if (drive.mode() == proto::REMOVED || (server != nullptr && server->mode() == proto::REMOVED)) return true;
+    const auto survey = scope.drives.find(drive.server_id());
+    return survey != scope.drives.end() &&
+           std::ranges::count(survey->second.drives(), drive.format_id(), &proto::SurveyDrives::Drive::format_id) > 0;
+  };
+  return !scope.is_manager_lost && std::ranges::all_of(scope.map.get_drives().get_records(), is_surveyed);
 }
 
 bool is_former_member(const ClusterMap& map, const proto::GroupRecord& group, uint32_t slot, ServerId server) {
@@ -24,13 +31,12 @@ bool is_former_member(const ClusterMap& map, const proto::GroupRecord& group, ui
 }
 
 // `slot_masks` has the pieces of `stripe` by server.
-Result<StripePresence> classify_stripe(const SearchScope& scope, const proto::Stripe& stripe,
-                                       const std::map<ServerId, uint32_t>& slot_masks) {
+Result<bool> is_readable(const SearchScope& scope, const proto::Stripe& stripe,
+                         const std::map<ServerId, uint32_t>& slot_masks) {
   DCFS_ASSIGN_OR_RETURN(const StripeLayout layout, parse_layout(stripe.layout()));
   const proto::GroupRecord* group = scope.map.get_groups().find(stripe.group_id());
   const bool is_group_known = group != nullptr && std::cmp_equal(group->drive_ids_size(), layout.group_width);
   uint32_t found_count = 0;
-  uint32_t missing_count = 0;
   for (uint32_t index = 0; index < layout.get_piece_count(); ++index) {
     const uint32_t slot = layout.get_slot(stripe.id(), index);
     const proto::DriveRecord* member =
@@ -40,14 +46,9 @@ Result<StripePresence> classify_stripe(const SearchScope& scope, const proto::St
              (scope.is_manager_lost || member == nullptr || member->server_id() == entry.first ||
               is_former_member(scope.map, *group, slot, entry.first));
     };
-    if (std::ranges::any_of(slot_masks, has_piece)) {
-      ++found_count;
-    } else if (is_drive_surveyed(scope.drives, member)) {
-      ++missing_count;
-    }
+    if (std::ranges::any_of(slot_masks, has_piece)) ++found_count;
   }
-  if (found_count >= layout.data_count) return StripePresence::kReadable;
-  return missing_count > layout.parity_count ? StripePresence::kFreed : StripePresence::kUnknown;
+  return found_count >= layout.data_count;
 }
 
 }  // namespace
@@ -55,6 +56,7 @@ Result<StripePresence> classify_stripe(const SearchScope& scope, const proto::St
 Task<Result<std::map<StripeId, StripePresence>>> search_pieces(RpcEndpoint& endpoint, SearchScope scope,
                                                                std::vector<proto::Stripe> stripes) {
   std::map<StripeId, StripePresence> presences;
+  const StripePresence absence = are_all_drives_surveyed(scope) ? StripePresence::kFreed : StripePresence::kUnknown;
   for (size_t first = 0; first < stripes.size(); first += kMaxStripesPerCall) {
     const size_t count = std::min(kMaxStripesPerCall, stripes.size() - first);
     proto::FindPieces::Request request;
@@ -79,7 +81,8 @@ Task<Result<std::map<StripeId, StripePresence>>> search_pieces(RpcEndpoint& endp
     }
     for (size_t index = 0; index < count; ++index) {
       const proto::Stripe& stripe = stripes[first + index];
-      DCFS_CO_ASSIGN_OR_RETURN(presences[stripe.id()], classify_stripe(scope, stripe, slot_masks[index]));
+      DCFS_CO_ASSIGN_OR_RETURN(const bool is_found, is_readable(scope, stripe, slot_masks[index]));
+      presences[stripe.id()] = is_found ? StripePresence::kReadable : absence;
     }
   }
   co_return presences;

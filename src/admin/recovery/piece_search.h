@@ -7,7 +7,7 @@ namespace dcfs::recovery {
 
 enum class StripePresence {
   kReadable,  // The surveyed drives have enough pieces to decode it.
-  kFreed,     // They lack more of the pieces that the map assigns to them than it has parity pieces.
+  kFreed,     // They have too few, and are all drives of the cluster.
   kUnknown,   // The silent servers may have its pieces.
 };
 

@@ -142,6 +142,16 @@ def test_a_restore_within_a_rehearsal_does_not_call_the_original(original, rehea
     assert original.get_status()["metadata"]["garbage_collection"] == "on"
 
 
+def test_a_rehearsal_on_blank_drives_records_no_revocation(original, rehearsal):
+    rehearsal.kill_servers(*COPY_IDS)
+    for server in rehearsal.get_servers():
+        shutil.rmtree(Path(server["directory"], "raft"))
+    start_servers(rehearsal, COPY_IDS)
+    result = rehearsal.run_client_command("metadata restore", "--rehearsal", original.directory / "metadata.backup")
+    assert "shared-client is suspended" in result.stdout
+    assert "stays revoked" not in result.stdout
+
+
 def test_a_move_is_refused_while_the_original_runs_with_the_same_ids(prepare_cluster):
     original, copy = prepare_cluster(), prepare_cluster()
     for cluster in (original, copy):

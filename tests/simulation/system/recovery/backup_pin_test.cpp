@@ -2,6 +2,8 @@
 #include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
+#include <fstream>
+
 #include "admin/recovery/backup.h"
 #include "admin/recovery/remote_export.h"
 #include "admin/service_modes.h"
@@ -182,6 +184,44 @@ TEST_F(BackupPinTest, AFileKeepsTheReadableBytesThatOnlyTheSurvivorHas) {
   // A known issue (L111): no record shows that the freed copy had the backup's bytes.
   const bool is_readable = reader.run([&](FileSystem& files) { return files.read(read_handle, 0, 1); }).is_ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+}
+
+// A rebuild swaps the silent servers out, and they keep the pieces of the unavailable stripes as former members.
+TEST_F(BackupPinTest, AFileKeepsTheLaterVersionThatSilentServersHave) {
+  constexpr int kFileCount = 30;
+  const auto append_data = [&](size_t size) {
+    for (int index = 0; index < kFileCount; ++index) {
+      const std::string path = fmt::format("/{}", index);
+      const auto handle = writer.open(expected.contains(path) ? resolve_path(path) : write_file(path, 0), kAppending);
+      const std::string data = make_test_string(size, index);
+      ASSERT_TRUE(writer.write(handle, expected[path].size(), data).is_ok());
+      ASSERT_TRUE(writer.close(handle).is_ok());
+      expected[path] += data;
+    }
+  };
+  append_data(kAppendSize);
+  ASSERT_TRUE(back_up().is_ok());
+  for (size_t count = 0; count < kAppendCount; ++count) append_data(10 * kKiB);
+  for (int index = 0; index < kFileCount; ++index) write_file(fmt::format("/short-{}", index), kAppendSize);
+  run_for(kCompactionTime);
+  std::vector<ServerId> lost_servers = list_voters(get_raft_group_of_shard(0));
+  lost_servers.resize(3);
+  crash_servers(lost_servers);
+  run_for(3min);
+  ASSERT_EQ(restore().get_message(), "");
+  EXPECT_THAT(output, testing::Not(testing::HasSubstr("Lost: its writes")));
+  start_servers(lost_servers);
+  run_for(1min);
+  EXPECT_THAT(list_differences(read_tree(), expected), testing::IsEmpty());
+}
+
+TEST_F(BackupPinTest, ABackupReplacesNoFileWithOtherContents) {
+  std::ofstream(backup_path) << "-----BEGIN PRIVATE KEY-----";
+  EXPECT_THAT(back_up().get_message(), testing::HasSubstr("it is no backup"));
+  std::filesystem::resize_file(backup_path, 0);
+  ASSERT_TRUE(back_up().is_ok());
+  std::filesystem::resize_file(backup_path, 100);
+  EXPECT_TRUE(back_up().is_ok());
 }
 
 TEST_F(BackupPinTest, OnlyACompleteBackupOrAReleaseFreesPinnedStripes) {
