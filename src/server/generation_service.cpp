@@ -227,9 +227,12 @@ Task<> GenerationService::join_rehearsal(Address source, uint64_t lineage_id) {
 Task<> GenerationService::learn_from_caller(proto::ListGenerations::Request request) {
   if (!known_servers_.has_lineage_id() && std::ranges::count(seeds_, request.caller_address()) == 0) {
     if (request.manager_addresses().empty()) co_return;
-    // Nothing in its configuration says which cluster is meant.
-    if (seeds_.empty()) {
-      if (!std::exchange(has_logged_unlisted_caller_, true)) {
+    // Without another seed, only drives that have served the caller's cluster show that this cluster is meant.
+    proto::WitnessState caller_state;
+    caller_state.set_lineage_id(request.lineage_id());
+    const std::optional<CommitMark> mark = commit_marks_.find_loaded_mark(make_fence_mark(caller_state).replica_id);
+    if (seeds_.empty() && (!mark || mark->index == 0)) {
+      if (mark && !std::exchange(has_logged_unlisted_caller_, true)) {
         DCFS_LOG_WARNING("ignoring the cluster of {}: to join it, add one of its running servers to `servers`",
                          request.caller_address());
       }

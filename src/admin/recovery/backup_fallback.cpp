@@ -169,7 +169,8 @@ void replace_extents(metadata::Update& update, const MemoryStore& backup_store, 
 std::string describe_fallback(const CompactedFile& file) {
   return fmt::format("File {:?} (inode {}) has the backup's stripes, because the replica's cannot be read. {}",
                      file.survivor.inode.link().name(), file.survivor.inode.attributes().inode_id(),
-                     is_unchanged(file) ? "Its contents are the same." : "Lost: its writes since the backup.");
+                     is_unchanged(file) ? "Lost: only its changes after the replica's state, if any."
+                                        : "Lost: its writes since the backup.");
 }
 
 }  // namespace

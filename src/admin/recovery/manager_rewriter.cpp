@@ -278,9 +278,10 @@ class ManagerRewriter {
     for (const proto::DriveRecord& drive : get_delta().drives()) {
       if (used_domains.insert(get_domain(drive.id())).second) return drive.id();
     }
-    return make_error(ErrorCode::kUnavailable,
-                      "group {} is wider than the {} known failure domains: start more servers", group,
-                      used_domains.size());
+    return make_error(
+        ErrorCode::kUnavailable,
+        "group {} is wider than the {} known failure domains: start more servers, or give a copy's machines more racks",
+        group, used_domains.size());
   }
 
   // They are valid only with the map of the same state.

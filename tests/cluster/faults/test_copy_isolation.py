@@ -224,13 +224,24 @@ def test_a_blank_machine_that_lists_only_itself_ignores_the_cluster_of_an_absent
     original.wait_for_state(0, "up")
 
 
+def test_a_server_that_lists_only_itself_returns_with_its_drives_and_without_its_directory(original):
+    back_up(original)  # The drives then have the marks of a witness.
+    original.kill_servers(0)
+    set_seeds(original.config, [get_address(original, 1)])
+    original.wait_for_state(0, "down", "out")
+    restart_with_seeds(original, 0, [get_address(original, 0)], erases_directory=True)
+    original.wait_for_state(0, "up")
+
+
 @pytest.mark.parametrize("option", ["--rehearsal", "--move"])
 def test_a_restore_on_blank_drives_does_not_revive_the_revoked_shared_client(original, copy, option):
     backup = back_up(original)
     original.run_client_command("credential revoke", "shared-client")
     original.kill_servers(*range(8))
     start_servers(copy, COPY_IDS)
-    assert "shared-client is suspended" in copy.run_client_command("metadata restore", option, backup).stdout
+    output = copy.run_client_command("metadata restore", option, backup).stdout
+    assert "shared-client is suspended" in output
+    assert "may not record the revocations" in output
     result = copy.run_client_command("usage", "/", check=False)
     assert result.returncode != 0
     assert "dcfs credential extend shared-client" in result.stderr

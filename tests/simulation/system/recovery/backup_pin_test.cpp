@@ -133,7 +133,7 @@ TEST_F(BackupPinTest, AFileThatWasCompactedTwiceIsRestoredBesideALaggingSurvivor
   write_file("/later", 40 * kKiB);
   run_for(kCompactionTime);
   ASSERT_NO_FATAL_FAILURE(restore_lagging_survivor([&] { append_fragments("/log"); }));
-  EXPECT_THAT(output, testing::ContainsRegex("\"log\".*Its contents are the same"));
+  EXPECT_THAT(output, testing::ContainsRegex("\"log\".*Lost: only its changes after the replica"));
   EXPECT_THAT(output, testing::Not(testing::HasSubstr("compacted-once")));
   EXPECT_THAT(list_differences(read_tree(), expected), testing::IsEmpty());
   run_for(5s);
@@ -184,10 +184,25 @@ TEST_F(BackupPinTest, AFileKeepsTheReadableBytesThatOnlyTheSurvivorHas) {
   // A known issue (L111): no record shows that the freed copy had the backup's bytes.
   const bool is_readable = reader.run([&](FileSystem& files) { return files.read(read_handle, 0, 1); }).is_ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+
+  erase_replicas(get_raft_group_of_shard(0));
+  ASSERT_EQ(restore().get_message(), "");
+  EXPECT_THAT(list_differences(read_tree(), expected), testing::IsEmpty());
 }
 
+class SilentHolderTest : public testing::Test, public RecoveryFixture {
+ protected:
+  SilentHolderTest() : RecoveryFixture(make_options_with_spare_servers()) {}
+
+  static SimulatedClusterOptions make_options_with_spare_servers() {
+    SimulatedClusterOptions options = make_deployment_options(/*seed=*/1, /*server_count=*/14);
+    options.settings["metadata.shards"] = "1";
+    return options;
+  }
+};
+
 // A rebuild swaps the silent servers out, and they keep the pieces of the unavailable stripes as former members.
-TEST_F(BackupPinTest, AFileKeepsTheLaterVersionThatSilentServersHave) {
+TEST_F(SilentHolderTest, AFileKeepsTheLaterVersionThatSilentServersHave) {
   constexpr int kFileCount = 30;
   const auto append_data = [&](size_t size) {
     for (int index = 0; index < kFileCount; ++index) {
@@ -199,15 +214,15 @@ TEST_F(BackupPinTest, AFileKeepsTheLaterVersionThatSilentServersHave) {
       expected[path] += data;
     }
   };
-  append_data(kAppendSize);
+  append_data(120 * kKiB);
   ASSERT_TRUE(back_up().is_ok());
-  for (size_t count = 0; count < kAppendCount; ++count) append_data(10 * kKiB);
-  for (int index = 0; index < kFileCount; ++index) write_file(fmt::format("/short-{}", index), kAppendSize);
+  for (size_t count = 0; count < kAppendCount; ++count) append_data(kAppendSize);
+  for (int index = 0; index < 400; ++index) write_file(fmt::format("/short-{}", index), kAppendSize);
   run_for(kCompactionTime);
   std::vector<ServerId> lost_servers = list_voters(get_raft_group_of_shard(0));
   lost_servers.resize(3);
   crash_servers(lost_servers);
-  run_for(3min);
+  run_for(1min);
   ASSERT_EQ(restore().get_message(), "");
   EXPECT_THAT(output, testing::Not(testing::HasSubstr("Lost: its writes")));
   start_servers(lost_servers);
