@@ -10,6 +10,7 @@
 #include "cluster/generation.h"
 #include "common/hash.h"
 #include "common/log.h"
+#include "common/timeouts.h"
 
 namespace dcfs {
 namespace {
@@ -41,6 +42,14 @@ GenerationService::Addresses sample_peers(const ClusterMap& map, ServerId own_id
   GenerationService::Addresses addresses;
   for (const auto& [hash, address] : sample) *addresses.Add() = *address;
   return addresses;
+}
+
+Task<Result<bool>> has_drive_of_lineage(RpcEndpoint& endpoint, proto::ServerRecord server, uint64_t lineage_id) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto survey, co_await endpoint.call<proto::SurveyDrives>(
+                                                  server.data_address(), make_request_with_level<proto::SurveyDrives>(),
+                                                  {timeouts::kRecoveryStepTimeout}));
+  co_return lineage_id != 0 &&
+      std::ranges::count(survey.drives(), lineage_id, &proto::SurveyDrives::Drive::lineage_id) > 0;
 }
 
 // Takes the parts of `other` that are later. Returns false if there are none.
@@ -226,21 +235,19 @@ Task<> GenerationService::join_rehearsal(Address source, uint64_t lineage_id) {
 // A server without a lineage may be waiting for the restore of a copy, at an address that the original still calls.
 Task<> GenerationService::learn_from_caller(proto::ListGenerations::Request request) {
   if (!known_servers_.has_lineage_id() && std::ranges::count(seeds_, request.caller_address()) == 0) {
-    if (request.manager_addresses().empty()) co_return;
+    if (request.manager_addresses().empty() || std::exchange(is_verifying_caller_, true)) co_return;
+    bool is_registered =
+        co_await is_server_registered(cluster_.get_endpoint(), server_, seeds_, request.caller_address());
     // Without another seed, only drives that have served the caller's cluster show that this cluster is meant.
-    proto::WitnessState caller_state;
-    caller_state.set_lineage_id(request.lineage_id());
-    const std::optional<CommitMark> mark = commit_marks_.find_loaded_mark(make_fence_mark(caller_state).replica_id);
-    if (seeds_.empty() && (!mark || mark->index == 0)) {
-      if (mark && !std::exchange(has_logged_unlisted_caller_, true)) {
+    if (is_registered && seeds_.empty()) {
+      const Result<bool> has_drive =
+          co_await has_drive_of_lineage(cluster_.get_endpoint(), server_, request.lineage_id());
+      is_registered = has_drive.is_ok() && *has_drive;
+      if (has_drive.is_ok() && !*has_drive && !std::exchange(has_logged_unlisted_caller_, true)) {
         DCFS_LOG_WARNING("ignoring the cluster of {}: to join it, add one of its running servers to `servers`",
                          request.caller_address());
       }
-      co_return;
     }
-    if (std::exchange(is_verifying_caller_, true)) co_return;
-    const bool is_registered =
-        co_await is_server_registered(cluster_.get_endpoint(), server_, seeds_, request.caller_address());
     is_verifying_caller_ = false;
     if (!is_registered) co_return;
   }

@@ -225,7 +225,7 @@ def test_a_blank_machine_that_lists_only_itself_ignores_the_cluster_of_an_absent
 
 
 def test_a_server_that_lists_only_itself_returns_with_its_drives_and_without_its_directory(original):
-    back_up(original)  # The drives then have the marks of a witness.
+    (original.mount() / "file").write_bytes(make_data(1 << 20, seed=1))
     original.kill_servers(0)
     set_seeds(original.config, [get_address(original, 1)])
     original.wait_for_state(0, "down", "out")
