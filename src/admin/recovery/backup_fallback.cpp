@@ -17,7 +17,6 @@ using metadata::parse_record;
 using metadata::read_record;
 using metadata::Table;
 using StateReader = std::function<Task<Status>(PageVisitor)>;
-using Presences = std::map<StripeId, StripePresence>;
 
 struct FileVersion {
   proto::InodeRecord inode;
@@ -98,22 +97,19 @@ std::vector<proto::Stripe> subtract_stripes(const FileVersion& left, const FileV
   return stripes;
 }
 
-// Returns nothing if the survivor has freed a stripe of the backup, or if the file's earlier bytes may have been
-// removed before others got access to it.
+// Returns nothing if the file has changed, or the survivor has freed a stripe of the backup. Compaction does not raise
+// the version.
 std::optional<CompactedFile> compare_versions(const MemoryStore& survivor_store, const MemoryStore& backup_store,
                                               InodeId inode_id) {
   std::optional<FileVersion> survivor = read_version(survivor_store, inode_id);
   std::optional<FileVersion> backup = read_version(backup_store, inode_id);
   if (!survivor || !backup) return std::nullopt;
-  const auto get_access_fields = [](const FileVersion& version) {
-    const proto::Attributes& attributes = version.inode.attributes();
-    return std::tuple(attributes.truncation_count(), attributes.mode(), attributes.user_id(), attributes.group_id());
-  };
   const auto is_kept = [&](const auto& entry) {
     const std::string key = make_key(Table::kStripes, entry.first);
     return survivor_store.get(key) && backup_store.get(key);
   };
-  if (get_access_fields(*survivor) != get_access_fields(*backup) || !std::ranges::all_of(backup->stripes, is_kept))
+  if (survivor->inode.attributes().version() != backup->inode.attributes().version() ||
+      !std::ranges::all_of(backup->stripes, is_kept))
     return std::nullopt;
   CompactedFile file{*std::move(survivor), *std::move(backup)};
   file.survivor_stripes = subtract_stripes(file.survivor, file.backup);
@@ -121,22 +117,10 @@ std::optional<CompactedFile> compare_versions(const MemoryStore& survivor_store,
   return file;
 }
 
-// Compaction does not raise the version.
-bool is_unchanged(const CompactedFile& file) {
-  return file.survivor.inode.attributes().version() == file.backup.inode.attributes().version();
-}
-
-// True if the survivor's version is damaged, and the backup's gives up no byte that could still be read.
-bool should_fall_back(const CompactedFile& file, const Presences& presences) {
-  const auto count_stripes = [&](const std::vector<proto::Stripe>& stripes, StripePresence presence) {
-    return std::ranges::count(stripes, presence,
-                              [&](const proto::Stripe& stripe) { return presences.at(stripe.id()); });
-  };
-  const auto stripe_count = std::ssize(file.survivor_stripes);
-  if (count_stripes(file.survivor_stripes, StripePresence::kReadable) == stripe_count ||
-      count_stripes(file.backup_stripes, StripePresence::kReadable) < std::ssize(file.backup_stripes))
-    return false;
-  return is_unchanged(file) || count_stripes(file.survivor_stripes, StripePresence::kFreed) == stripe_count;
+bool should_fall_back(const CompactedFile& file, const std::set<StripeId>& readable_ids) {
+  const auto is_readable = [&](const proto::Stripe& stripe) { return readable_ids.contains(stripe.id()); };
+  return !std::ranges::all_of(file.survivor_stripes, is_readable) &&
+         std::ranges::all_of(file.backup_stripes, is_readable);
 }
 
 // The backup's references are counted first, so that no stripe of both versions is released.
@@ -157,20 +141,14 @@ void replace_extents(metadata::Update& update, const MemoryStore& backup_store, 
     metadata::discard_range(update, inode, Range::from_proto(extent));
   size_t budget = std::numeric_limits<size_t>::max();
   for (const proto::Extent& extent : file.backup.extents) metadata::write_extent(update, inode, extent, budget);
-  const proto::Attributes& saved = file.backup.inode.attributes();
-  proto::Attributes& attributes = *inode.mutable_attributes();
-  attributes.set_size(saved.size());
-  attributes.set_modification_time_ns(saved.modification_time_ns());
-  // It becomes the `recovered_version`, by which a client finds that its writes are lost.
-  attributes.set_version(saved.version());
   update.put_inode(inode);
 }
 
 std::string describe_fallback(const CompactedFile& file) {
-  return fmt::format("File {:?} (inode {}) has the backup's stripes, because the replica's cannot be read. {}",
-                     file.survivor.inode.link().name(), file.survivor.inode.attributes().inode_id(),
-                     is_unchanged(file) ? "Lost: only its changes after the replica's state, if any."
-                                        : "Lost: its writes since the backup.");
+  return fmt::format(
+      "File {:?} (inode {}) has the backup's stripes, because the replica's cannot be read. Lost: only its changes "
+      "after the replica's state, if any.",
+      file.survivor.inode.link().name(), file.survivor.inode.attributes().inode_id());
 }
 
 }  // namespace
@@ -207,11 +185,11 @@ Task<Result<BackupFallback>> plan_backup_fallback(ShardId shard, FallbackSources
     stripes.insert(stripes.end(), file->backup_stripes.begin(), file->backup_stripes.end());
     files.push_back(*std::move(file));
   }
-  const Result<Presences> presences = co_await sources.search_pieces(std::move(stripes));
+  const Result<std::set<StripeId>> readable_ids = co_await sources.find_readable_stripes(std::move(stripes));
   // Servers before release 0.5.3 lack the method, and the survivor's state is valid without a fallback.
-  if (presences.get_code() == ErrorCode::kUnavailable) co_return fallback;
-  DCFS_CO_RETURN_IF_ERROR(presences.get_status().add_context("cannot search for the stripes of compacted files"));
-  std::erase_if(files, [&](const CompactedFile& file) { return !should_fall_back(file, *presences); });
+  if (readable_ids.get_code() == ErrorCode::kUnavailable) co_return fallback;
+  DCFS_CO_RETURN_IF_ERROR(readable_ids.get_status().add_context("cannot search for the stripes of compacted files"));
+  std::erase_if(files, [&](const CompactedFile& file) { return !should_fall_back(file, *readable_ids); });
   if (files.empty()) co_return fallback;
 
   proto::ShardCommand command;

@@ -6,13 +6,13 @@
 #include "admin/recovery/remote_export.h"
 
 // A survivor that is newer than the backup can refer to copies that a later compaction has freed, while the backup's
-// stripes are still pinned. Such files take the backup's extents. See docs/recovery.md.
+// stripes are still pinned. A file that is the same in both then takes the backup's extents. See docs/recovery.md.
 namespace dcfs::recovery {
 
 struct FallbackSources {
   std::function<Task<Status>(PageVisitor)> read_survivor;
   std::function<Task<Status>(PageVisitor)> read_backup;
-  std::function<Task<Result<std::map<StripeId, StripePresence>>>(std::vector<proto::Stripe>)> search_pieces;
+  std::function<Task<Result<std::set<StripeId>>>(std::vector<proto::Stripe>)> find_readable_stripes;
   uint64_t survivor_log_index = 0;
 };
 

@@ -10,19 +10,6 @@ namespace {
 
 constexpr size_t kMaxStripesPerCall = 4096;
 
-// Any other drive may have pieces, whether or not a group lists it. Only a manager that is not lost knows all drives.
-bool are_all_drives_surveyed(const SearchScope& scope) {
-  const auto is_surveyed = [&](const auto& entry) {
-    const proto::DriveRecord& drive = entry.second;
-    const proto::ServerRecord* server = scope.map.get_servers().find(drive.server_id());
-    if (drive.mode() == proto::REMOVED || (server != nullptr && server->mode() == proto::REMOVED)) return true;
-    const auto survey = scope.drives.find(drive.server_id());
-    return survey != scope.drives.end() &&
-           std::ranges::count(survey->second.drives(), drive.format_id(), &proto::SurveyDrives::Drive::format_id) > 0;
-  };
-  return !scope.is_manager_lost && std::ranges::all_of(scope.map.get_drives().get_records(), is_surveyed);
-}
-
 bool is_former_member(const ClusterMap& map, const proto::GroupRecord& group, uint32_t slot, ServerId server) {
   return std::ranges::any_of(group.former_members(), [&](const proto::SlotAssignment& former) {
     const proto::DriveRecord* drive = map.get_drives().find(former.drive_id());
@@ -53,10 +40,9 @@ Result<bool> is_readable(const SearchScope& scope, const proto::Stripe& stripe,
 
 }  // namespace
 
-Task<Result<std::map<StripeId, StripePresence>>> search_pieces(RpcEndpoint& endpoint, SearchScope scope,
-                                                               std::vector<proto::Stripe> stripes) {
-  std::map<StripeId, StripePresence> presences;
-  const StripePresence absence = are_all_drives_surveyed(scope) ? StripePresence::kFreed : StripePresence::kUnknown;
+Task<Result<std::set<StripeId>>> find_readable_stripes(RpcEndpoint& endpoint, SearchScope scope,
+                                                       std::vector<proto::Stripe> stripes) {
+  std::set<StripeId> readable_ids;
   for (size_t first = 0; first < stripes.size(); first += kMaxStripesPerCall) {
     const size_t count = std::min(kMaxStripesPerCall, stripes.size() - first);
     proto::FindPieces::Request request;
@@ -82,10 +68,10 @@ Task<Result<std::map<StripeId, StripePresence>>> search_pieces(RpcEndpoint& endp
     for (size_t index = 0; index < count; ++index) {
       const proto::Stripe& stripe = stripes[first + index];
       DCFS_CO_ASSIGN_OR_RETURN(const bool is_found, is_readable(scope, stripe, slot_masks[index]));
-      presences[stripe.id()] = is_found ? StripePresence::kReadable : absence;
+      if (is_found) readable_ids.insert(stripe.id());
     }
   }
-  co_return presences;
+  co_return readable_ids;
 }
 
 }  // namespace dcfs::recovery

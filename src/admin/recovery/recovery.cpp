@@ -655,13 +655,13 @@ class Recovery {
   Task<Result<BackupFallback>> plan_fallback(RaftGroupId id, const StateSource& source) {
     if (source.kind != StateSource::Kind::kSurvivor || backup_ == nullptr || backup_->find_position(id) == nullptr)
       co_return BackupFallback();
-    FallbackSources sources{
-        std::bind_front(&Recovery::read_source, this, id), std::bind_front(&Recovery::read_backup, this, id),
-        [this](std::vector<proto::Stripe> stripes) {
-          return search_pieces(cluster_.get_endpoint(), {survey_, drives_, get_map(), is_manager_lost()},
-                               std::move(stripes));
-        },
-        source.position.index()};
+    FallbackSources sources{std::bind_front(&Recovery::read_source, this, id),
+                            std::bind_front(&Recovery::read_backup, this, id),
+                            [this](std::vector<proto::Stripe> stripes) {
+                              return find_readable_stripes(cluster_.get_endpoint(),
+                                                           {survey_, get_map(), is_manager_lost()}, std::move(stripes));
+                            },
+                            source.position.index()};
     co_return co_await plan_backup_fallback(get_shard_of_raft_group(id), std::move(sources));
   }
 

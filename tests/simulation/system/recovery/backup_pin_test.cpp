@@ -141,20 +141,18 @@ TEST_F(BackupPinTest, AFileThatWasCompactedTwiceIsRestoredBesideALaggingSurvivor
   EXPECT_EQ(get_status().stripe_count(), 2 * kAppendCount + 3);
   ASSERT_NO_FATAL_FAILURE(expect_whole_cluster());
 
-  // The stripes are pinned again when they are compacted, and freed with the next backup.
-  run_for(kCompactionTime);
+  // The stripes are pinned again when they are compacted.
+  EXPECT_EQ(count_stripes_after_compaction(), 2 * kAppendCount + 3);
   erase_stores(list_running_servers(), "");
   ASSERT_EQ(restore().get_message(), "");
   EXPECT_THAT(list_differences(read_tree(), backup_tree), testing::IsEmpty());
 }
 
-TEST_F(BackupPinTest, AFileWhoseLaterVersionWasFreedGetsTheVersionOfTheBackup) {
+TEST_F(BackupPinTest, TheNextBackupFreesTheStripesThatAFileTookFromTheBackup) {
   write_fragmented_file("log");
   ASSERT_TRUE(back_up().is_ok());
   run_for(kCompactionTime);
-  append_fragments("/log");
   ASSERT_NO_FATAL_FAILURE(restore_lagging_survivor([&] { append_fragments("/log"); }));
-  EXPECT_THAT(output, testing::HasSubstr("Lost: its writes since the backup"));
   ASSERT_NO_FATAL_FAILURE(expect_whole_cluster());
   EXPECT_EQ(count_stripes_after_compaction(), kAppendCount + 1);
   ASSERT_TRUE(back_up().is_ok());
@@ -224,7 +222,6 @@ TEST_F(SilentHolderTest, AFileKeepsTheLaterVersionThatSilentServersHave) {
   crash_servers(lost_servers);
   run_for(1min);
   ASSERT_EQ(restore().get_message(), "");
-  EXPECT_THAT(output, testing::Not(testing::HasSubstr("Lost: its writes")));
   start_servers(lost_servers);
   run_for(1min);
   EXPECT_THAT(list_differences(read_tree(), expected), testing::IsEmpty());
