@@ -8,7 +8,6 @@
 #include <ranges>
 
 #include "admin/bootstrap.h"
-#include "admin/recovery/backup_fallback.h"
 #include "admin/recovery/backup_lineage.h"
 #include "admin/recovery/copy_check.h"
 #include "admin/recovery/deletion_fence.h"
@@ -510,10 +509,6 @@ class Recovery {
       co_return co_await read_survivor(cluster_.get_endpoint(), source.survivor_address, id, std::move(visitor));
     }
     if (source.kind == StateSource::Kind::kNone) co_return Status();
-    co_return co_await read_backup(id, std::move(visitor));
-  }
-
-  Task<Status> read_backup(RaftGroupId id, PageVisitor visitor) {
     for (BackupReader::Cursor cursor = backup_->get_start(id);;) {
       DCFS_CO_ASSIGN_OR_RETURN(std::optional<proto::StatePage> page, backup_->read_page(id, cursor));
       if (!page) co_return Status();
@@ -652,19 +647,6 @@ class Recovery {
                       describe_raft_group(id));
   }
 
-  Task<Result<BackupFallback>> plan_fallback(RaftGroupId id, const StateSource& source) {
-    if (source.kind != StateSource::Kind::kSurvivor || backup_ == nullptr || backup_->find_position(id) == nullptr)
-      co_return BackupFallback();
-    FallbackSources sources{std::bind_front(&Recovery::read_source, this, id),
-                            std::bind_front(&Recovery::read_backup, this, id),
-                            [this](std::vector<proto::Stripe> stripes) {
-                              return find_readable_stripes(cluster_.get_endpoint(),
-                                                           {survey_, get_map(), is_manager_lost()}, std::move(stripes));
-                            },
-                            source.position.index()};
-    co_return co_await plan_backup_fallback(get_shard_of_raft_group(id), std::move(sources));
-  }
-
   Task<Status> import_shard(RaftGroupId id, LostGroup& group) {
     const ShardId shard = get_shard_of_raft_group(id);
     uint64_t last_counter = find_last_counter(survey_, drives_, shard);
@@ -672,18 +654,10 @@ class Recovery {
       last_counter = std::max(last_counter, choose_initial_id_floor(group.source));
     ShardRewriter rewriter(shard, first_term_, last_counter, get_backup_age(group.source));
     if (group.source.kind == StateSource::Kind::kBackup) rewriter.set_backup_log_index(group.source.position.index());
-    DCFS_CO_ASSIGN_OR_RETURN(const BackupFallback fallback, co_await plan_fallback(id, group.source));
-    std::ranges::for_each(fallback.messages, options_.report);
-    const auto import_page = [&](proto::StatePage page) -> Task<Status> {
+    DCFS_CO_RETURN_IF_ERROR(co_await read_source(id, [&](proto::StatePage page) -> Task<Status> {
       DCFS_CO_ASSIGN_OR_RETURN(proto::StatePage rewritten, rewriter.rewrite_page(std::move(page)));
       co_return co_await group.import->add_page(std::move(rewritten));
-    };
-    DCFS_CO_RETURN_IF_ERROR(co_await read_source(id, [&](proto::StatePage page) {
-      fallback.erase_changed_keys(page);
-      return import_page(std::move(page));
     }));
-    for (proto::StatePage& page : fallback.list_changed_pages())
-      DCFS_CO_RETURN_IF_ERROR(co_await import_page(std::move(page)));
     DCFS_CO_ASSIGN_OR_RETURN(proto::StatePage last_page, rewriter.make_last_page());
     if (protection_.settings.feature_level >= features::kClientIdentities.level)
       add_evictions(marks_.evicted_client_ids, last_page);

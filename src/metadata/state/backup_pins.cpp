@@ -40,17 +40,6 @@ void pin_stripe(Update& update, proto::StripeRecord record) {
   shard.set_pinned_raw_bytes(shard.pinned_raw_bytes() + get_raw_bytes(record.stripe()));
 }
 
-void erase_pins(Update& update, const std::set<StripeId>& stripe_ids) {
-  proto::ShardRecord& shard = update.get_shard_record();
-  for (const std::string& pin_key : list_pin_keys(update.get_state(), update.get_log_index(), SIZE_MAX)) {
-    const StripeId id = get_key_id(pin_key, 1);
-    if (!stripe_ids.contains(id)) continue;
-    update.erase(pin_key);
-    if (const auto record = read_record<proto::StripeRecord>(update.get_state(), make_key(Table::kStripes, id)))
-      shard.set_pinned_raw_bytes(shard.pinned_raw_bytes() - get_raw_bytes(record->stripe()));
-  }
-}
-
 Status protect_stripes(Update& update, uint64_t backup_log_index) {
   proto::ShardRecord& shard = update.get_shard_record();
   shard.set_last_protected_stripe_id(make_sharded_id(update.get_shard_id(), shard.last_stripe_counter()));

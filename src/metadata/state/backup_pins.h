@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "metadata/state/update.h"
 
 // Keeps the stripes that the latest metadata backup refers to, and that compaction has since replaced. A pinned stripe
@@ -12,8 +10,6 @@ namespace dcfs::metadata {
 void record_compaction(Update& update, proto::StripeRecord& record);
 // Stores `record` without live bytes.
 void pin_stripe(Update& update, proto::StripeRecord record);
-// For a recovery, which then gives these stripes live bytes again. It reads all pins.
-void erase_pins(Update& update, const std::set<StripeId>& stripe_ids);
 
 // Protects every stripe that exists now. Returns kStaleVersion, after doing so, if compaction has replaced an
 // unprotected stripe since `backup_log_index`.

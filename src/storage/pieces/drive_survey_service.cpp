@@ -54,26 +54,6 @@ Task<ThreadSurvey> survey_thread(DriveThread& thread) {
   co_return result;
 }
 
-// Returns a mask of slots for each stripe. One with an invalid layout has no piece.
-Task<std::vector<uint32_t>> find_thread_pieces(DriveThread& thread, proto::FindPieces::Request request) {
-  std::vector<uint32_t> slot_masks;
-  for (const proto::Stripe& stripe : request.stripes()) {
-    co_await yield_now();
-    uint32_t& slot_mask = slot_masks.emplace_back();
-    const Result<StripeLayout> layout = parse_layout(stripe.layout());
-    if (!layout.is_ok()) continue;
-    for (const auto& [index, state] : thread.drives.get_states()) {
-      if (!state.drive || !state.failure.is_ok()) continue;
-      for (uint32_t piece_index = 0; piece_index < layout->get_piece_count(); ++piece_index) {
-        const uint32_t slot = layout->get_slot(stripe.id(), piece_index);
-        if (state.drive->get_store().find_piece({{stripe.group_id(), slot}, stripe.id()}) == *layout)
-          slot_mask |= 1U << slot;
-      }
-    }
-  }
-  co_return slot_masks;
-}
-
 Task<Status> store_drive_floors(std::shared_ptr<LocalDrive> drive, proto::StoreFloors::Request request,
                                 std::vector<CommitMark> commit_marks) {
   GenerationMarks marks = drive->get_store().get_generation_marks();
@@ -96,20 +76,8 @@ DriveSurveyService::DriveSurveyService(RpcEndpoint& endpoint, DriveThreads& thre
   service_.add_method<SurveyDrives>(Role::kAdministrator, [this](auto request, CallContext&) {
     return survey_drives(decode_feature_level(request.max_feature_level()));
   });
-  service_.add_method<proto::FindPieces>(
-      Role::kAdministrator, [this](auto request, CallContext&) { return find_pieces(std::move(request)); });
   service_.add_method<proto::StoreFloors>(
       Role::kAdministrator, [this](auto request, CallContext&) { return store_floors(std::move(request)); });
-}
-
-Task<Result<proto::FindPieces::Response>> DriveSurveyService::find_pieces(proto::FindPieces::Request request) {
-  proto::FindPieces::Response response;
-  auto& slot_masks = *response.mutable_slot_masks();
-  slot_masks.Resize(request.stripes_size(), 0);
-  const auto find_on_thread = [request](DriveThread& thread) { return find_thread_pieces(thread, request); };
-  for (const std::vector<uint32_t>& thread_masks : co_await threads_.call_all(find_on_thread))
-    std::ranges::transform(slot_masks, thread_masks, slot_masks.begin(), std::bit_or<>());
-  co_return response;
 }
 
 // A write error shows as the failure of its drive.

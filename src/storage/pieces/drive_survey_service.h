@@ -5,15 +5,13 @@
 
 namespace dcfs::storage {
 
-// Serves SurveyDrives and FindPieces, from which a recovery learns where pieces are and which ids were used, and
-// StoreFloors.
+// Serves SurveyDrives, from which a recovery learns where pieces are and which ids were used, and StoreFloors.
 class DriveSurveyService {
  public:
   DriveSurveyService(RpcEndpoint& endpoint, DriveThreads& threads);
 
  private:
   Task<Result<proto::SurveyDrives::Response>> survey_drives(FeatureLevel caller_level);
-  Task<Result<proto::FindPieces::Response>> find_pieces(proto::FindPieces::Request request);
   Task<Result<proto::StoreFloors::Response>> store_floors(proto::StoreFloors::Request request);
 
   DriveThreads& threads_;

@@ -32,30 +32,6 @@ class BackupPinTest : public testing::Test, public RecoveryFixture {
     ASSERT_TRUE(writer.close(handle).is_ok());
   }
 
-  // Leaves `expected` unchanged.
-  void append_fragments(const std::string& path) {
-    const auto handle = writer.open(resolve_path(path), kAppending);
-    for (size_t index = 0; index < kAppendCount; ++index) {
-      ASSERT_TRUE(writer.write(handle, (kAppendCount + index) * kAppendSize, make_test_string(kAppendSize, 1)).is_ok());
-      ASSERT_TRUE(writer.sync(handle).is_ok());
-    }
-    ASSERT_TRUE(writer.close(handle).is_ok());
-  }
-
-  // The only survivor of the root's shard misses `change_files` and the compaction after it.
-  void restore_lagging_survivor(const std::function<void()>& change_files) {
-    const RaftGroupId raft_group = get_raft_group_of_shard(0);
-    const ServerId lagging_id = list_voters(raft_group).back();
-    run_for(1s);
-    crash_servers({lagging_id});
-    change_files();
-    run_for(kCompactionTime);
-    erase_replicas(raft_group);
-    start_servers({lagging_id});
-    ASSERT_EQ(restore().get_message(), "");
-    ASSERT_THAT(output, testing::HasSubstr("from the replica"));
-  }
-
   void expect_complete_restore() {
     erase_stores(list_running_servers(), "");
     ASSERT_TRUE(restore().is_ok()) << output;
@@ -124,68 +100,31 @@ TEST_F(BackupPinTest, ACompactedFileSurvivesRebuildsAndRepeatedRestores) {
   expect_complete_restore();
 }
 
-// The survivor has the first copy, which the second compaction has freed.
+// A known issue (L111): the survivor has the first copy, which the second compaction has freed.
 TEST_F(BackupPinTest, AFileThatWasCompactedTwiceIsRestoredBesideALaggingSurvivor) {
   write_fragmented_file("log");
-  write_fragmented_file("compacted-once");
   const Tree backup_tree = expected;
   ASSERT_TRUE(back_up().is_ok());
-  write_file("/later", 40 * kKiB);
   run_for(kCompactionTime);
-  ASSERT_NO_FATAL_FAILURE(restore_lagging_survivor([&] { append_fragments("/log"); }));
-  EXPECT_THAT(output, testing::ContainsRegex("\"log\".*Lost: only its changes after the replica"));
-  EXPECT_THAT(output, testing::Not(testing::HasSubstr("compacted-once")));
-  EXPECT_THAT(list_differences(read_tree(), expected), testing::IsEmpty());
-  run_for(5s);
-  // The drives also have the later file and one copy of each other file.
-  EXPECT_EQ(get_status().stripe_count(), 2 * kAppendCount + 3);
-  ASSERT_NO_FATAL_FAILURE(expect_whole_cluster());
-
-  // The stripes are pinned again when they are compacted.
-  EXPECT_EQ(count_stripes_after_compaction(), 2 * kAppendCount + 3);
-  erase_stores(list_running_servers(), "");
+  const RaftGroupId raft_group = get_raft_group_of_shard(0);
+  const ServerId lagging_id = list_voters(raft_group).back();
+  crash_servers({lagging_id});
+  const auto handle = writer.open(resolve_path("/log"), kAppending);
+  for (size_t index = 0; index < kAppendCount; ++index) {
+    ASSERT_TRUE(writer.write(handle, (kAppendCount + index) * kAppendSize, make_test_string(kAppendSize, 1)).is_ok());
+    ASSERT_TRUE(writer.sync(handle).is_ok());
+  }
+  ASSERT_TRUE(writer.close(handle).is_ok());
+  run_for(kCompactionTime);
+  erase_replicas(raft_group);
+  start_servers({lagging_id});
   ASSERT_EQ(restore().get_message(), "");
-  EXPECT_THAT(list_differences(read_tree(), backup_tree), testing::IsEmpty());
-}
-
-TEST_F(BackupPinTest, TheNextBackupFreesTheStripesThatAFileTookFromTheBackup) {
-  write_fragmented_file("log");
-  ASSERT_TRUE(back_up().is_ok());
-  run_for(kCompactionTime);
-  ASSERT_NO_FATAL_FAILURE(restore_lagging_survivor([&] { append_fragments("/log"); }));
-  ASSERT_NO_FATAL_FAILURE(expect_whole_cluster());
-  EXPECT_EQ(count_stripes_after_compaction(), kAppendCount + 1);
-  ASSERT_TRUE(back_up().is_ok());
-  EXPECT_EQ(count_stripes_after_compaction(), 1);
-  EXPECT_EQ(get_status().pinned_raw_bytes(), 0);
-  EXPECT_THAT(list_differences(read_tree(), expected), testing::IsEmpty());
-}
-
-TEST_F(BackupPinTest, AFileKeepsTheReadableBytesThatOnlyTheSurvivorHas) {
-  constexpr uint64_t kTailOffset = 64 * kMiB;
-  write_fragmented_file("log");
-  ASSERT_TRUE(back_up().is_ok());
-  run_for(kCompactionTime);
-  const auto handle = writer.open(resolve_path("/log"), kWritable);
-  ASSERT_TRUE(writer.write(handle, kTailOffset, "tail").is_ok());
-  ASSERT_TRUE(writer.sync(handle).is_ok());
-  ASSERT_NO_FATAL_FAILURE(restore_lagging_survivor([&] {
-    for (size_t index = kAppendCount; index < 2 * kAppendCount; ++index) {
-      ASSERT_TRUE(writer.write(handle, index * kAppendSize, make_test_string(kAppendSize, 1)).is_ok());
-      ASSERT_TRUE(writer.sync(handle).is_ok());
-    }
-    ASSERT_TRUE(writer.close(handle).is_ok());
-  }));
-  TestClient reader(cluster);
-  const auto read_handle = reader.open(resolve_path("/log"), {});
-  EXPECT_EQ(reader.read(read_handle, kTailOffset, 4), "tail");
-  // A known issue (L111): no record shows that the freed copy had the backup's bytes.
-  const bool is_readable = reader.run([&](FileSystem& files) { return files.read(read_handle, 0, 1); }).is_ok();
+  const bool is_readable = read_tree()["/log"] != kUnreadable;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 
-  erase_replicas(get_raft_group_of_shard(0));
+  erase_replicas(raft_group);
   ASSERT_EQ(restore().get_message(), "");
-  EXPECT_THAT(list_differences(read_tree(), expected), testing::IsEmpty());
+  EXPECT_THAT(list_differences(read_tree(), backup_tree), testing::IsEmpty());
 }
 
 class SilentHolderTest : public testing::Test, public RecoveryFixture {

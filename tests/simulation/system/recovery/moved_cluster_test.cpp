@@ -1,6 +1,7 @@
 // Restores that create a copy of a cluster. See docs/recovery.md.
 #include <gmock/gmock.h>
 
+#include "admin/bootstrap.h"
 #include "cluster/generation.h"
 #include "cluster/witness_set.h"
 #include "simulation/system/support/recovery_fixture.h"
@@ -82,7 +83,12 @@ TEST_P(MovedRackTest, ACopyTakesTheRacksOfItsMachines) {
   options.target = RecoveryTarget::kMove;
   ASSERT_EQ(fixture.run_recovery(options).get_message(), "");
   fixture.run_for(1min);
-  ASSERT_EQ(list_up_server_ids(fixture.cluster.add_rpc_client().cluster->get_map()).size(), servers.size());
+  // The fixture's own client has the earlier addresses.
+  SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
+  ASSERT_EQ(list_up_server_ids(client.cluster->get_map()).size(), servers.size());
+  const auto status = fixture.cluster.run(client, [&] { return get_cluster_status(*client.cluster, 5s); });
+  ASSERT_TRUE(status.is_ok());
+  EXPECT_EQ(status->health(), proto::GetClusterStatus::HEALTHY);
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), testing::IsEmpty());
   EXPECT_TRUE(fixture.run_fsck().is_clean());
 }

@@ -25,7 +25,7 @@ const std::map<Role, std::string> kMethodsByRole = {
      " ActivateImport AnnounceGenerations ChangeMembership CheckStripes CloseStateExport ConfirmMoves "
      "ConfirmDeletions "
      "ConfirmStateExport CreateCredential CreateReplica CreateVolume DeleteVolume EndNamespaceRepair EvictClient "
-     "FenceDeletions FinalizeUpgrade FindPieces ImportState InitializeCluster InspectClient LiftFence ListCredentials "
+     "FenceDeletions FinalizeUpgrade ImportState InitializeCluster InspectClient LiftFence ListCredentials "
      "ListDanglingExtents ListStripes LockRecovery Methods OpenStateExport ProtectBackup PurgeUnlinkedInode "
      "ReadStateExport RecordBackup RecordCheck RecordEviction RecordRecovery RecountShard ReleaseBackupPins "
      "RepairNamespace RestartTrashRetention SetServiceMode SetSetting StoreFloors SurveyDrives SurveyPeers "
