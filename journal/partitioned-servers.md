@@ -16,6 +16,6 @@ superseded side would do the same, which is the loss of L47. So only the operato
 
 | Id | Why |
 | --- | --- |
-| U5, a backup through NFS | The path shows only the NFS server. Nothing in that protocol names the file system below the export. |
+| U5, a backup through NFS | The path shows only the NFS server. Nothing in that protocol names the file system below the export. The [probe for overlays](bugs/backup-through-overlay.md) should work there too, because NFS passes on inode numbers and change times. It is not enabled, because no test has an NFS server. |
 | U6, a zeroed file | The compaction left a valid hole in place of the extents, and no record has what it replaced. A test would need a drive image of release 0.2.0. |
 | U6, two clusters of format 1 | Their replicas store no lineage, and both count terms and ids from 1. |
