@@ -80,11 +80,13 @@ Task<Result<Range>> lease_for_read(OpenFile& file, Range range, LeasePurpose pur
 
 void invalidate_pages_without_mapping_lease(OpenFile& file) {
   if (!file.locks.is_locked(file.inode)) return;
-  const RangeSet& pages = file.get_possibly_dirty_pages();
-  for (Range run = pages.find_run(pages.find_next_begin(0)); !run.is_empty();
-       run = pages.find_run(pages.find_next_begin(run.end))) {
-    if (!file.leases.get_mapping_ranges().covers(run))
-      file.pages.start_invalidation(file.inode, run, LeaseKind::kWrite);
+  // Each lock request runs this, and the pages can have far more runs than the leases.
+  const RangeSet& leased = file.leases.get_mapping_ranges();
+  for (uint64_t offset = leased.find_run(0).end; offset < kWholeFile.end;) {
+    const Range gap{offset, leased.find_next_begin(offset)};
+    if (file.get_possibly_dirty_pages().overlaps(gap))
+      file.pages.start_invalidation(file.inode, gap, LeaseKind::kWrite);
+    offset = leased.find_run(gap.end).end;
   }
 }
 

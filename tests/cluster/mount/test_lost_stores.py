@@ -107,7 +107,8 @@ def test_a_new_connection_on_the_same_mount_has_all_commits(cluster, mounts, con
     else:
         read_index_during_pause(cluster, mount, other_mount)
     assert connect(mount)(2) == [0, 1, 2]
-    assert writer(3) is None
+    # The kernel can have written the index back before the crash, and then nothing is lost.
+    assert writer() in (None, [0, 1, 2])
     assert connect(other_mount)() == [0, 1, 2]
 
 
@@ -137,8 +138,9 @@ def test_an_idle_connection_on_another_mount_gets_no_old_index(cluster, mounts, 
         kill_with_supervisor(cluster, mount)
         if fault == "failover":
             cluster.kill_servers(cluster.get_status()["metadata"]["leader_servers"][0])
-    assert idle_connection() is None
-    assert connect(other_mount)(2) == ([0, 1, 9, 2] if fault == "upgrades" else [0, 1, 2])
+    rows = [0, 1, 9] if fault == "upgrades" else [0, 1]
+    assert idle_connection() in (None, rows)
+    assert connect(other_mount)(2) == [*rows, 2]
 
 
 def test_lost_writes_without_a_mapping_end_no_lock(cluster, mounts):

@@ -1,0 +1,151 @@
+"""Open bugs that follow the crash or pause of a mount with writable mappings."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import subprocess
+import sys
+import time
+
+from harness import Cluster, kill_processes, run_command
+from known_issue import expect_known_failure, mark_known_issue
+from system_calls import LIBC, open_descriptor, requires_root
+from test_lock_loss import get_errno
+from test_mappings import is_loadable
+from test_mount_restart import crash_and_restart
+
+pytestmark = requires_root
+
+LOAD_SCRIPT = """
+import mmap, os, sys
+
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+print(mapping[:].decode(), flush=True)
+sys.stdin.read()
+"""
+SQLITE_SCRIPT = """
+import sqlite3, sys
+
+connection = sqlite3.connect("database", isolation_level=None, timeout=20)
+connection.execute("PRAGMA synchronous=FULL")
+for statement in sys.stdin:
+    print(connection.execute(statement).fetchall(), flush=True)
+"""
+
+
+@mark_known_issue("only a mount that has a lock on the file ends the other locks with its lost stores")
+def test_the_lost_stores_of_a_mount_without_a_lock_end_the_locks_of_others(cluster, mounts):
+    paused_mount, mount = mounts
+    (mount / "file").write_bytes(b"old")
+    descriptors = [os.open(path / "file", os.O_RDWR) for path in mounts]
+    fcntl.lockf(descriptors[1], fcntl.LOCK_SH)
+    with mmap.mmap(descriptors[0], 0) as mapping:
+        mapping[:] = b"new"
+        with cluster.pause_mount(paused_mount):
+            error_number = get_errno(os.pread, descriptors[1], 3, 0)
+    for descriptor in descriptors:
+        LIBC.close(descriptor)
+    with expect_known_failure():
+        assert error_number == errno.EIO
+
+
+@mark_known_issue("a cached page is mapped without a request")
+def test_a_mapping_whose_stores_were_lost_gets_no_page_that_a_new_mapping_has_loaded(cluster, mounts):
+    paused_mount, mount = mounts
+    (mount / "file").write_bytes(b"old")
+    descriptor = os.open(paused_mount / "file", os.O_RDWR)
+    fcntl.lockf(descriptor, fcntl.LOCK_SH)
+    with mmap.mmap(descriptor, 0) as old_mapping:
+        old_mapping[:] = b"new"
+        with cluster.pause_mount(paused_mount):
+            assert (mount / "file").read_bytes() == b"old"
+        assert get_errno(os.fsync, descriptor) == errno.EIO and not is_loadable(old_mapping)
+        arguments = [sys.executable, "-c", LOAD_SCRIPT, paused_mount / "file"]
+        with subprocess.Popen(arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+            assert process.stdout.readline() == b"old\n"
+            is_accessible = is_loadable(old_mapping)
+    LIBC.close(descriptor)
+    with expect_known_failure():
+        assert not is_accessible
+
+
+@mark_known_issue("the kernel reports the failed write-back once more")
+def test_lost_stores_fail_one_fsync_of_a_new_descriptor_without_a_loop_device(
+    private_mount_namespace, cluster, monkeypatch
+):
+    monkeypatch.setattr(Cluster, "restarts_mounts", True)
+    run_command("mount", "--bind", "/dev/null", "/dev/loop-control")
+    cluster.mount_options += ["unprivileged", "sync"]
+    mount = cluster.mount()
+    (mount / "file").write_bytes(b"old")
+    descriptor = os.open(mount / "file", os.O_RDWR)
+    with mmap.mmap(descriptor, 0) as mapping:
+        mapping[:] = b"new"
+        crash_and_restart(mount)
+        with open_descriptor(mount / "file", os.O_RDWR) as new_descriptor:
+            error_numbers = [get_errno(os.fsync, new_descriptor) for _ in range(3)]
+    LIBC.close(descriptor)
+    assert error_numbers[0] == errno.EIO and error_numbers[2] == 0
+    with expect_known_failure():
+        assert error_numbers[1] == 0
+
+
+@contextlib.contextmanager
+def connect_to_database(mount):
+    """Yields a function that runs one statement in another process, and returns its rows, or "" after an error."""
+    options = {"cwd": mount, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([sys.executable, "-c", SQLITE_SCRIPT], **options) as process:
+
+        def run_statement(statement):
+            print(statement, file=process.stdin, flush=True)
+            return process.stdout.readline().strip()
+
+        try:
+            assert run_statement("PRAGMA journal_mode=WAL") == "[('wal',)]"
+            yield run_statement
+        finally:
+            process.kill()
+
+
+# The mount commits the writes by itself after 1 s, which can precede its pause.
+@mark_known_issue("the index is committed before the writes to the database that it describes", is_race=True)
+def test_sqlite_keeps_its_commits_if_the_writes_of_a_partial_checkpoint_are_lost(cluster, mounts):
+    paused_mount, mount = mounts
+    with connect_to_database(paused_mount) as writer, connect_to_database(mount) as reader:
+        for statement in ("CREATE TABLE first (id)", "CREATE TABLE second (id)", "PRAGMA wal_checkpoint(TRUNCATE)"):
+            assert writer(statement)
+        assert writer("INSERT INTO first VALUES (1)")
+        assert reader("BEGIN") and reader("SELECT * FROM second")
+        assert writer("INSERT INTO second VALUES (2)")
+        assert writer("PRAGMA wal_checkpoint(PASSIVE)") == "[(0, 2, 1)]"
+        (mount / "database-shm").read_bytes()
+        with cluster.pause_mount(paused_mount):
+            (mount / "database").read_bytes()
+        with connect_to_database(mount) as new_connection:
+            rows = new_connection("SELECT * FROM first")
+    with expect_known_failure():
+        assert rows in ("[(1,)]", "")
+
+
+@mark_known_issue("the sessions of the other lock holders must expire once for each file")
+def test_a_dead_mount_with_locked_mappings_delays_reads_once(cluster, mounts):
+    dead_mount, mount = mounts
+    names = ["first", "second", "third", "fourth"]
+    descriptors = []
+    with contextlib.ExitStack() as stack:
+        stack.callback(lambda: list(map(LIBC.close, descriptors)))
+        for name in names:
+            (mount / name).write_bytes(b"data")
+            for path in (mount / name, dead_mount / name):
+                descriptors.append(os.open(path, os.O_RDWR))
+                fcntl.lockf(descriptors[-1], fcntl.LOCK_SH)
+            assert stack.enter_context(mmap.mmap(descriptors[-1], 0))[:] == b"data"
+        reading_mount = cluster.mount()
+        kill_processes([cluster.mount_processes[dead_mount].pid])
+        start_time = time.monotonic()
+        assert all((reading_mount / name).read_bytes() == b"data" for name in names)
+        duration = time.monotonic() - start_time
+    with expect_known_failure():
+        assert duration < 6
