@@ -233,6 +233,11 @@ double SpaceAllocator::compute_underlying_budget_for_writes() const {
   const uint32_t loss_count = subtract_saturating(topology_.parity_count, absent_count);
   const double budget_bytes = compute_underlying_budget(loss_count);
   if (std::isinf(budget_bytes) || absent_count == 0) return budget_bytes;
+  // A new leader cannot tell what the absent drives would add.
+  for (DriveId id = 1; id <= state_.get_drive_count(); ++id) {
+    const ManagerState::Drive& drive = state_.get_drive(id);
+    if (!drive.is_up() && !drive.is_leaving() && !get_used_bytes(id)) return budget_bytes;
+  }
   const double lost_fraction = static_cast<double>(topology_.parity_count) / (topology_.up_domain_count + absent_count);
   const double free_bytes = sum_underlying_free_bytes() + sum_absent_free_bytes();
   return std::min(budget_bytes, (free_bytes - lost_fraction * sum_stored_bytes()) / (1 + lost_fraction));

@@ -252,10 +252,12 @@ def test_writes_to_sparse_drives_leave_the_reserve_while_servers_are_absent(
     small_file_system, prepare_cluster, grace_period, state
 ):
     cluster = prepare_cluster(small_file_system)
-    cluster.create("--sparse-drives", "--set", f"rebuild.grace_period={grace_period}", servers=7, drive_size="1GiB")
+    settings = ["--set", f"rebuild.grace_period={grace_period}", "--set", "metadata.shards=1"]
+    cluster.create("--sparse-drives", *settings, servers=7, drive_size="1GiB")
     mount = cluster.mount()
-    cluster.kill_servers(5, 6)
-    for server_id in (5, 6):
+    absent_ids = cluster.list_leaders_first()[-2:]
+    cluster.kill_servers(*absent_ids)
+    for server_id in absent_ids:
         cluster.wait_for_state(server_id, state)
     write_files_until_full(mount, "file", make_data(4 * MIB, 1))
     cluster.run_client_command("config set", "rebalance.mode", "off")

@@ -52,10 +52,17 @@ proto::Usage QuotaCoordinator::get_usage(VolumeId volume_id) const {
 }
 
 Task<> QuotaCoordinator::poll_shard(ShardId shard_id, VolumeId volume_id) {
-  proto::GetShardUsage::Request request;
-  request.set_volume_id(volume_id);  // The response still has all volumes.
-  const auto response =
-      co_await call_shard_leader<proto::GetShardUsage>(cluster_, shard_id, request, kShardCallTimeout);
+  // With a volume id the response still has all volumes, but it depends on the coordinators of the shard's
+  // transactions. So the other call answers for a shard that has one in doubt.
+  std::vector<Task<Result<proto::GetShardUsage::Response>>> calls;
+  calls.push_back(call_shard_leader<proto::GetShardUsage>(cluster_, shard_id, {}, kShardCallTimeout));
+  if (volume_id != 0) {
+    proto::GetShardUsage::Request request;
+    request.set_volume_id(volume_id);
+    calls.push_back(call_shard_leader<proto::GetShardUsage>(cluster_, shard_id, request, kShardCallTimeout));
+  }
+  const auto responses = co_await when_all(std::move(calls));
+  const auto& response = responses.back().is_ok() ? responses.back() : responses.front();
   if (!response.is_ok()) {
     silent_shard_ids_.insert(shard_id);
     co_return;

@@ -158,5 +158,30 @@ TEST_F(QuotaOutageTest, AnAllocationOnAnotherShardDoesNotNeedTheRootsShard) {
   EXPECT_EQ(allocate(2 * kMiB).get_code(), ErrorCode::kQuotaExceeded);
 }
 
+TEST_F(QuotaOutageTest, ATransactionInDoubtDoesNotFreezeTheSharesOfItsShard) {
+  const VolumeId volume = add_volume("team", make_limits(0, 1000));
+  const InodeId parent = resolve_path(make_directory_on("/team", 1));
+  const InodeId file = create_inode(parent, "file")->inode_id();
+  const InodeId lost_parent = resolve_path(make_directory_on("/team", 2));
+  ASSERT_TRUE(administer(change_volume, "team", make_limits(0, 1)).is_ok());
+  std::vector<ServerId> followers = list_voters(get_raft_group_of_shard(2));
+  for (const RaftGroupId raft_group : {kManagerRaftGroup, RaftGroupId{1}, RaftGroupId{2}, RaftGroupId{3}})
+    std::erase(followers, cluster.find_leader(raft_group));
+  ASSERT_GE(followers.size(), 3);
+  TestClient client(cluster);
+  ASSERT_TRUE(client.run([&](FileSystem& files) { return files.link(file, lost_parent, "first"); }).is_ok());
+  for (size_t index = 0; index < 3; ++index) cluster.crash_server(followers[index]);
+  client.spawn([&](FileSystem& files) -> Task<> { std::ignore = co_await files.link(file, lost_parent, "second"); });
+  for (int count = 0; count < 3; ++count) {
+    client.spawn([&](FileSystem& files) -> Task<> {
+      for (int call = 0; call < 10; ++call) std::ignore = co_await files.get_free_quota(volume);
+    });
+    run_for(700ms);
+  }
+  ASSERT_TRUE(administer(change_volume, "team", make_limits(0, 1000)).is_ok());
+  EXPECT_EQ(create_inode(parent, "new").get_status().get_message(), "");
+  cluster.get_simulator().run_until([&] { return client.is_idle(); }, 2min);
+}
+
 }  // namespace
 }  // namespace dcfs
