@@ -26,3 +26,4 @@ For the open part, `test_a_client_that_crashes_with_a_shards_leader_keeps_no_oth
 **Later seeds.** Three more seeds of the fault simulation gave this `ENOSPC`, two of them in sweeps of 450. In each, a client crashed at most 0.7 s before a shard's leader changed, and the files that filled the cluster were unlinked afterwards.
 The new leader has the same log whether that client had opened one of them and was paused, or had opened none and crashed. So a fix must either commit an entry before each first lookup of a file, or let the paused client lose its open file.
 The first needs stored state, and so a feature level, to survive a restart of the replicas.
+Logging the lists of idle sessions needs no stored state, but does not cover a client that crashes while it is busy, and adds a commit to the first lookup after each pause.

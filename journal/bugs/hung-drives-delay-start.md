@@ -10,4 +10,5 @@
 because the manager would rebuild it at once.
 
 **Test.** `HungDrivesTest.ThreeDelayTheStartOfTheirServerNoLongerThanOne`.
-`ServerKnownIssueTest.AServerWithAHungDriveStartsWithinFiveSeconds` shows the limit (E45). A fix needs a drive state "loading" with a grace period, which a manager of an earlier release would take for a failure. It was not built.
+`ServerKnownIssueTest.AServerWithAHungDriveStartsWithinFiveSeconds` shows the limit (E45). A fix needs a drive state "loading" with a grace period, which a manager of an earlier release would take for a failure. It was not built: the manager assumes throughout that a drive without a failure has the state of its server.
+The replicas also wait for the drives' [commit marks](../commit-marks.md), so an earlier start would weaken the detection of rollbacks whenever a drive is merely slow.

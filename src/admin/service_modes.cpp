@@ -153,6 +153,16 @@ Task<Status> wait_until_drained(ClusterClient& cluster, ServerOrDrive target, Du
       });
 }
 
+Task<Status> cancel_drain(ClusterClient& cluster, ServerOrDrive target) {
+  const auto check_mode = [&](const auto&, const auto& entry) -> Result<std::string> {
+    if (entry.record().mode() != proto::MAINTENANCE) return std::string();
+    return make_error(ErrorCode::kInvalidArgument,
+                      "server {} is in maintenance, not draining: run `dcfs maintenance leave`", target.server);
+  };
+  if (!target.drive_index) DCFS_CO_RETURN_IF_ERROR(co_await wait_for_progress(cluster, target.server, 0s, check_mode));
+  co_return co_await set_service_mode(cluster, target, proto::IN_SERVICE);
+}
+
 Task<Status> enter_maintenance(ClusterClient& cluster, ServerId server, Duration timeout) {
   return request_maintenance(cluster, server, timeout, /*is_rolling_restart=*/false);
 }

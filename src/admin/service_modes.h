@@ -18,6 +18,8 @@ Task<Status> set_service_mode(ClusterClient& cluster, ServerOrDrive target, prot
 // Returns once no placement group lists the target and, if it is a server, it has no Raft replica. Fails if the
 // drain is cancelled.
 Task<Status> wait_until_drained(ClusterClient& cluster, ServerOrDrive target, Duration timeout);
+// Returns the target to service. Refuses a server that is in maintenance.
+Task<Status> cancel_drain(ClusterClient& cluster, ServerOrDrive target);
 
 // Returns once the server leads no Raft group, and nothing outside its failure domain lacks redundancy.
 Task<Status> enter_maintenance(ClusterClient& cluster, ServerId server, Duration timeout);

@@ -16,7 +16,7 @@ struct OperationArguments {
 using Procedure = Task<Status> (*)(ClusterClient&, const OperationArguments&);
 
 Task<Status> drain_target(ClusterClient& cluster, const OperationArguments& arguments) {
-  if (arguments.is_cancellation) co_return co_await set_service_mode(cluster, arguments.target, proto::IN_SERVICE);
+  if (arguments.is_cancellation) co_return co_await cancel_drain(cluster, arguments.target);
   DCFS_CO_RETURN_IF_ERROR(co_await set_service_mode(cluster, arguments.target, proto::DRAINING));
   if (arguments.is_asynchronous) co_return Status();
   co_return co_await wait_until_drained(cluster, arguments.target, arguments.timeout);

@@ -29,7 +29,14 @@ struct DurationField {
     settings.*member = value;
     return {};
   }
-  std::string format(const ClusterSettings& settings) const { return format_duration(settings.*member); }
+  // Parsing the result gives the same value.
+  std::string format(const ClusterSettings& settings) const {
+    const Duration value = settings.*member;
+    std::string text = format_duration(value);
+    if (const Result<Duration> parsed = parse_duration(text); parsed.is_ok() && *parsed == value) return text;
+    if (value % 1s == 0s) return fmt::format("{} s", value / 1s);
+    return value % 1ms == 0s ? fmt::format("{} ms", value / 1ms) : fmt::format("{} ns", value / 1ns);
+  }
 };
 
 struct CountField {

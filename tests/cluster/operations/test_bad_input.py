@@ -134,3 +134,17 @@ def test_config_get_and_locate_explain_a_wrong_name(cluster):
     result = cluster.run_client_command("config get", "rebuild.grace_perod", check=False)
     assert "did you mean 'rebuild.grace_period'" in result.stderr
     assert "without a mount point" in cluster.run_client_command("locate", "/mnt/dcfs/file", check=False).stderr
+
+
+def test_cancelling_a_drain_ends_no_maintenance(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    cluster.run_client_command("maintenance enter", "--server", 1)
+    assert_refused(cluster.run_client_command("drain", "--server", 1, "--cancel", check=False), "maintenance leave")
+    assert cluster.get_status()["servers"][1]["mode"] == "maintenance"
+
+
+def test_a_duration_setting_is_shown_exactly(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "rebuild.grace_period=100s", servers=5, drive_size="64MiB")
+    assert cluster.run_client_command("config get", "rebuild.grace_period").stdout == "100 s\n"

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "codec/stripe_layout.h"
@@ -379,6 +381,21 @@ TEST_F(LateSessionTest, AWriterThatWasSilentBeforeAFailoverHasOnlyTheTimeToFindT
   EXPECT_TRUE(first.wait(start_get_extents(first, {0, kMiB})).is_ok());
   EXPECT_GE(get_simulated_time() - election_time, 1200ms);
   EXPECT_LT(get_simulated_time() - election_time, 1700ms);
+}
+
+// Expected to fail (E136). Each leader gives the writer that time again.
+TEST_F(LateSessionTest, ACrashedWriterAndTwoFailoversDelayAReadByAtMost5Seconds) {
+  ASSERT_TRUE(second.wait(start_acquire(second)).is_ok());
+  const TimePoint start_time = stop_renewals();
+  const auto read = start_get_extents(first, {0, kMiB});
+  for (const Duration delay : {2600ms, 1100ms}) {
+    get_simulator().run_for(delay);
+    crash_leader();
+  }
+  EXPECT_TRUE(first.wait(read).is_ok());
+  const Duration latency = get_simulated_time() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(latency, 5s), "latency");
+  EXPECT_LT(latency, 8s);
 }
 
 TEST_F(LateSessionTest, AFailoverDoesNotRestartTheWaitForARecallWithoutProgress) {
