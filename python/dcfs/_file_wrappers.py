@@ -13,7 +13,12 @@ from typing import Any
 # ZipFile, and ZipFile.
 _INNER_FILE_ATTRIBUTES = ("_file", "_compressor", "buffer", "raw", "fileobj", "_fp", "_zipfile", "fp")
 # The modules and names of the wrappers that are not derived from IOBase.
-_OTHER_WRAPPER_TYPES = (("zipfile", "ZipFile"), ("tarfile", "TarFile"), ("tarfile", "_Stream"))
+_OTHER_WRAPPER_TYPES = (
+    ("zipfile", "ZipFile"),
+    ("zipfile", "_Tellable"),
+    ("tarfile", "TarFile"),
+    ("tarfile", "_Stream"),
+)
 _NATIVE_FILE_BASE: Any = io.IOBase.__base__  # A subclass check against it runs no Python code.
 
 

@@ -253,10 +253,13 @@ def write_files():
     openers.append(fsspec.open("dcfs:///own-text.opaque", "wb", compression="opaque"))
     files.append(io.TextIOWrapper(openers[-1].open()))
     files.append(io.TextIOWrapper(archives[1].open("member", "w")))
+    openers.append(fsspec.open("dcfs:///nested.zip", "wb", compression="zip"))
+    archives.append(zipfile.ZipFile(openers[-1].open(), "w"))
+    archives[-1].writestr("member", "contents")
     archives.append(tarfile.open(fileobj=file_system.client.open("/stream.tar.gz", "wb"), mode="w|gz"))
     member = tarfile.TarInfo("member")
     member.size = len("contents")
-    archives[2].addfile(member, io.BytesIO(b"contents"))
+    archives[-1].addfile(member, io.BytesIO(b"contents"))
     files.append(file_system.open("/text.bz2", "w", compression="bz2"))
     files.append(gzip.open(file_system.client.open("/text.gz", "wb"), "wt"))
     files.append(io.TextIOWrapper(io.BufferedWriter(file_system.client.open_raw("/raw", os.O_CREAT | os.O_WRONLY))))
@@ -282,6 +285,7 @@ else:
         "/text.gz": gzip.decompress,
         **dict.fromkeys(["/text.opaque", "/own-text.opaque"], bytes),
         **dict.fromkeys(["/text.zip", "/own-text.zip", "/closed.zip", "/open.zip"], read_zip_member),
+        "/nested.zip": lambda data: read_zip_member(read_zip_member(data)),
         "/stream.tar.gz": read_tar_member,
     }
     contents = {path: decode(read_file(client, path)) for path, decode in decoders.items()}

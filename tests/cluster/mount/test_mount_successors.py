@@ -123,12 +123,13 @@ def test_a_mount_that_crashes_in_a_long_outage_outlasts_it(prepare_cluster):
 
 @requires_root
 @pytest.mark.parametrize("method", ["signal", "unmount"])
-def test_a_successor_that_waits_for_the_cluster_can_be_ended(cluster, method):
+@pytest.mark.parametrize("log_text", ["cannot resume the mount yet", "has restarted"])
+def test_a_successor_that_waits_for_the_cluster_can_be_ended(cluster, method, log_text):
     cluster.mount_options = ["io_timeout=unlimited"]
     mount = cluster.mount()
     cluster.kill_servers(*range(len(cluster.get_servers())))
     kill_mount(mount)
-    wait_until(lambda: "cannot resume the mount yet" in read_mount_log(mount))
+    wait_until(lambda: log_text in read_mount_log(mount))
     [process_id] = list_mount_processes(mount)
     try:
         if method == "signal":
