@@ -11,6 +11,7 @@
 | --- | --- |
 | A paused or dead mount cannot report its stores, and a new field in the log needs a feature level | The order of a lease for a mapping is a multiple of 2^20. A mount with a lock reads writable pages only under such a lease. |
 | A restarted mount still has its lease | It reports the loss, and releases no lease or lock of the file until the shard has answered. The restart log has the pending report. |
+| After `umount -f` the kernel writes nothing back, and the final commit succeeds (found by a tester, a model) | The mount reports each locked file that still has writable pages. |
 | The other holders are alive | Their renewals wait until their sessions have expired, so the existing revocation applies, also to earlier clients. |
 | A connection finds the old lock, and sets its own in a second call | The leader remembers the first answer, and fails the second call (`store_loss_table`). |
 

@@ -122,6 +122,17 @@ struct FileSystem::Components : client::SessionObserver {
     return files.get_pages().wait_for_invalidations(inode);
   }
 
+  // The kernel has aborted the connection, as for `umount -f`, and writes no page back any more.
+  void report_remaining_stores() {
+    for (ShardId shard = 0; shard < cluster.get_map().get_shard_count(); ++shard) {
+      for (const InodeId inode : files.list_inodes(shard)) {
+        if (files.get_pages().get_writable_pages(inode).is_empty() || !locks.is_locked(inode)) continue;
+        locks.report_store_loss(inode);
+        has_lost_stores = true;
+      }
+    }
+  }
+
   client::ClientTables get_tables() { return {sessions, locks, files, statistics}; }
 
   // Returns null without a team credential.
@@ -132,6 +143,8 @@ struct FileSystem::Components : client::SessionObserver {
   ClusterClient& cluster;
   const CredentialId credential_id;
   const uint64_t client_id;
+  bool has_dropped_pages = false;  // By invalidate_accessible_pages(), after which the kernel gets no further page.
+  bool has_lost_stores = false;    // The closure of the sessions can overtake their report.
   StripeReader stripe_reader;
   StripeWriter stripe_writer;
   SpaceCredit space_credit;
@@ -158,7 +171,8 @@ Task<Status> FileSystem::connect(Duration timeout) {
 
 Task<Status> FileSystem::disconnect() {
   const Status sync_status = co_await components_->files.sync_all();
-  const Status close_status = co_await components_->sessions.close_all(/*may_have_lost_writes=*/!sync_status.is_ok());
+  const bool may_have_lost_writes = !sync_status.is_ok() || components_->has_lost_stores;
+  const Status close_status = co_await components_->sessions.close_all(may_have_lost_writes);
   co_await components_->space_credit.return_spare_credit();
   co_return sync_status.is_ok() ? close_status : sync_status;
 }
@@ -353,7 +367,10 @@ Task<Result<std::optional<uint64_t>>> FileSystem::seek(FileHandle handle, uint64
 
 client::MetadataClient& FileSystem::get_metadata_client() const { return components_->metadata; }
 
-void FileSystem::set_kernel_cache(KernelCache* kernel) { components_->files.set_kernel_cache(kernel); }
+void FileSystem::set_kernel_cache(KernelCache* kernel) {
+  if (kernel == nullptr && !components_->has_dropped_pages) components_->report_remaining_stores();
+  components_->files.set_kernel_cache(kernel);
+}
 
 Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t offset, uint64_t length,
                                                  std::optional<Caller> caller, PageFilter* filter,
@@ -430,7 +447,8 @@ std::shared_ptr<void> FileSystem::block_writable_pages(InodeId inode) {
 }
 
 Task<> FileSystem::invalidate_accessible_pages() {
-  return components_->files.get_pages().invalidate_accessible_pages();
+  co_await components_->files.get_pages().invalidate_accessible_pages();
+  components_->has_dropped_pages = true;
 }
 
 TimePoint FileSystem::get_page_invalidation_deadline() {

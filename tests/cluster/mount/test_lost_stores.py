@@ -9,7 +9,7 @@ import sys
 import time
 
 import pytest
-from harness import Cluster, kill_processes, wait_until
+from harness import Cluster, kill_processes, run_command, wait_until
 from system_calls import expect_errno, open_descriptor, requires_root, sync_file_system
 from test_mount_restart import crash_and_restart, list_process_ids
 from test_mount_upgrade import is_locked, upgrade_mount
@@ -113,7 +113,7 @@ def test_a_new_connection_on_the_same_mount_has_all_commits(cluster, mounts, con
 
 
 @with_each_program
-@pytest.mark.parametrize("fault", ["crash", "two_crashes", "end", "pause", "failover", "upgrades"])
+@pytest.mark.parametrize("fault", ["crash", "two_crashes", "end", "abort", "pause", "failover", "upgrades"])
 def test_an_idle_connection_on_another_mount_gets_no_old_index(cluster, mounts, connect, fault):
     mount, other_mount = mounts
     writer = connect(mount)
@@ -126,6 +126,9 @@ def test_an_idle_connection_on_another_mount_gets_no_old_index(cluster, mounts, 
         if fault == "two_crashes":
             time.sleep(0.5)
             crash_and_restart(mount)
+    elif fault == "abort":
+        run_command("umount", "-f", mount, check=False)
+        cluster.mount_processes[mount].wait(60)
     elif fault == "pause":
         read_index_during_pause(cluster, mount, other_mount)
     elif fault == "upgrades":
@@ -141,6 +144,19 @@ def test_an_idle_connection_on_another_mount_gets_no_old_index(cluster, mounts, 
     rows = [0, 1, 9] if fault == "upgrades" else [0, 1]
     assert idle_connection() in (None, rows)
     assert connect(other_mount)(2) == [*rows, 2]
+
+
+@with_each_program
+def test_a_mount_that_stops_ends_no_lock_of_another(cluster, mounts, connect):
+    mount, other_mount = mounts
+    writer = connect(mount)
+    assert writer() == []
+    idle_connection = connect(other_mount)
+    assert idle_connection() == []
+    commit_with_dirty_index(writer, mount)
+    cluster.mount_processes[mount].terminate()
+    assert cluster.mount_processes[mount].wait(60) == 0
+    assert idle_connection(2) == [0, 1, 2]
 
 
 def test_lost_writes_without_a_mapping_end_no_lock(cluster, mounts):
