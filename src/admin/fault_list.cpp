@@ -97,8 +97,9 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
   if (status.unavailable_pinned_count() > 0) {
     faults.add(Severity::kFailure,
                "{} stripes that only the latest backup refers to are unavailable, so a restore would lose their files; "
-               "bring their drives back, or run `dcfs metadata backup`",
-               status.unavailable_pinned_count());
+               "bring their drives back, or run `dcfs metadata backup`{}",
+               status.unavailable_pinned_count(),
+               status.deletion_suspension().empty() ? "" : " once deletions have resumed");
   }
   if (status.misplaced_pinned_count() > 0) {
     faults.add(
