@@ -18,9 +18,11 @@
 - **Cost.** The shard cannot tell whether the pages were dirty, so the locks also end if they were clean. Each mount with a lock on the file waits up to 3 s for that shard. The first fault in a locked file that the mount has written needs another grant.
 - **Regressions,** found by a tester (a model). Each lock call visited all runs of writable pages, which took 37 ms with 65,536 runs. It now visits the gaps between the leases.
   The wait recurs for each file (E150): reading 8 files of a dead mount took 26 s instead of 3 s. Revoking the locks on all its files at once would end locks whose stores a paused mount still has.
-- **Open: the index outlasts lost writes to another file** (the same tester). A partial checkpoint writes to the database without `fsync`, as does a commit to the log with `synchronous=NORMAL`, and both record that in the index.
-  If the index is committed, as when another mount reads it, and those buffered writes are then lost, no store is lost and no lock ends. Connections skip the frames, and commits vanish without an error.
-  Untried: commit all earlier writes of the mount before the stores to a locked file. Each recall of such a page would then wait for unrelated files and their shards.
+  Any mapping of an `O_RDWR` descriptor counts, because `mprotect` can make it writable without a request (E151). So the death of a reader with SQLite's `mmap_size` raises `SIGBUS` in other connections, also with a rollback journal.
+- **The index outlasted lost writes to the database** (the same tester). A partial checkpoint writes to it without `fsync`, and records that in the index. If those writes were lost and no store was, connections skipped the frames.
+  Now a write-back to a locked file waits for the writes to the other files on which an owner of its record locks has one too. A loss of such writes counts as lost stores. The wait ends with the session's validity, so a second fault just after a partition can still break that order.
+- **Open: it outlasts lost writes to the log,** on which SQLite has no lock. With `synchronous=NORMAL` they are buffered when the index is committed. Later commits, synced ones too, then follow a gap in the log, and vanish at its recovery.
+  Untried: commit all earlier writes of the mount before the stores. Each recall of such a page would wait for unrelated files and their shards.
 - **Not covered.** Stores by a mount that has no lock on the file (L130), also if it has released it after a `close` that timed out. A fault during a punch on the same mount, until the next lock request.
   A failover after the revocation and before the second call of such a connection. An old holder can still use a page that a new connection on its mount has loaded ([L7](store-after-lost-lock.md)).
 - **Rejected.** Writing the pages back at each unlock would keep SQLite's index, but LMDB makes no call after its stores.

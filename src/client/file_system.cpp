@@ -54,7 +54,9 @@ struct FileSystem::Components : client::SessionObserver {
         sessions(cluster, *this, options.host_name, options.io_timeout_extension),
         metadata_cache(sessions, get_memory_share(options, kMetadataCacheShare)),
         metadata(sessions, metadata_cache),
-        locks(sessions, [this](InodeId inode) { files.handle_lock_loss(inode); }),
+        locks(
+            sessions, [this](InodeId inode) { files.handle_lock_loss(inode); },
+            [this](InodeId inode) { return is_mapped(inode); }),
         stripe_ids(sessions),
         write_scheduler(stripe_writer, space_credit, stripe_ids, sessions, get_memory_share(options, kWriteShare)),
         reader(stripe_reader, metadata, metadata_cache, get_memory_share(options, kDataCacheShare)),
@@ -120,6 +122,25 @@ struct FileSystem::Components : client::SessionObserver {
     files.get_pages().record_lock(inode, [this, shard = get_owner_shard(inode)] { return locks.has_owners(shard); });
     if (const auto file = files.find_file(inode)) client::invalidate_pages_without_mapping_lease(*file);
     return files.get_pages().wait_for_invalidations(inode);
+  }
+
+  bool is_mapped(InodeId inode) const {
+    const auto file = files.find_file(inode);
+    return file && (file->has_write_backs || !file->get_possibly_dirty_pages().is_empty());
+  }
+
+  // The stores to a locked file may describe the writes to the other files that its owners have locked, as an index
+  // does. So those are committed first. The wait ends with the session, because the pages must be dropped then.
+  Task<> commit_writes_before_stores(const client::OpenFile& mapped_file) const {
+    for (const InodeId inode : locks.list_files_with_common_owner(mapped_file.inode)) {
+      const auto file = files.find_file(inode);
+      if (!file || file->pipeline.is_empty()) continue;
+      const Future<Status> result;  // The pipeline reports a loss by itself.
+      TaskScope scope;
+      scope.spawn([&]() -> Task<> { result.set(co_await file->pipeline.flush(/*may_time_out=*/true)); });
+      while (!result.is_ready() && mapped_file.session.is_valid())
+        co_await run_with_deadline(result.wait(), mapped_file.session.get_expiry_time());
+    }
   }
 
   // The kernel has aborted the connection, as for `umount -f`, and writes no page back any more.
@@ -417,6 +438,7 @@ Task<Status> FileSystem::write_back(FileHandle handle, uint64_t offset, Buffer d
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
   const uint64_t length = data.size();
+  co_await components_->commit_writes_before_stores(*state->file);
   Status status = co_await client::write_back_pages(*state->file, offset, std::move(data));
   record_write(state->file->inode, start_time, length, status);
   co_return status;

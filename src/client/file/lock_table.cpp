@@ -104,6 +104,22 @@ bool LockTable::has_owners(ShardId shard) const {
 
 bool LockTable::is_locked(InodeId inode) const { return !list_owners(inode).empty(); }
 
+std::set<InodeId> LockTable::list_files_with_common_owner(InodeId inode) const {
+  std::set<uint64_t> owner_ids;
+  for (const auto& [key, locks] : list_owners(inode)) {
+    const auto [own_inode, owner, is_flock] = key;
+    if (!is_flock && !locks.ranges.is_empty()) owner_ids.insert(owner);
+  }
+  std::set<InodeId> inodes;
+  if (owner_ids.empty()) return inodes;
+  for (const auto& [key, locks] : owners_) {
+    const auto [other_inode, owner, is_flock] = key;
+    if (other_inode != inode && !is_flock && !locks.ranges.is_empty() && owner_ids.contains(owner))
+      inodes.insert(other_inode);
+  }
+  return inodes;
+}
+
 std::vector<proto::LockWaitChain> LockTable::list_wait_chains(ShardId shard) const {
   if (waits_.get_chains().empty()) return {};
   std::set<uint64_t> holders;
@@ -175,6 +191,12 @@ void LockTable::report_store_loss(InodeId inode) {
   if (!is_locked(inode) || !reporting_inodes_.insert(inode).second) return;
   sessions_.get_restart_log().put({RestartRecord::kStoreLoss, {inode}});
   tasks_.spawn(run_store_loss_report(inode));
+}
+
+void LockTable::report_write_loss(InodeId inode) {
+  for (const InodeId other_inode : list_files_with_common_owner(inode)) {
+    if (is_mapped_(other_inode)) report_store_loss(other_inode);
+  }
 }
 
 Task<> LockTable::run_store_loss_report(InodeId inode) {

@@ -17,9 +17,10 @@ namespace dcfs::client {
 // Sets advisory locks, and remembers which ones this client may hold and which ones it has lost.
 class LockTable {
  public:
-  // `on_loss` gets each inode whose locks this table has ended by itself.
-  LockTable(SessionTable& sessions, std::function<void(InodeId)> on_loss)
-      : sessions_(sessions), on_loss_(std::move(on_loss)) {}
+  // `on_loss` gets each inode whose locks this table has ended by itself. `is_mapped` tells whether a file may get
+  // stores.
+  LockTable(SessionTable& sessions, std::function<void(InodeId)> on_loss, std::function<bool(InodeId)> is_mapped)
+      : sessions_(sessions), on_loss_(std::move(on_loss)), is_mapped_(std::move(is_mapped)) {}
 
   // Fails for an owner that has lost a lock on the inode.
   Task<Result<proto::SetLock::Response>> set_lock(proto::SetLock::Request request);
@@ -29,6 +30,8 @@ class LockTable {
   bool has_owners(ShardId shard) const;
   // The same for one inode.
   bool is_locked(InodeId inode) const;
+  // Returns the other files on which an owner of a record lock on `inode` has one too.
+  std::set<InodeId> list_files_with_common_owner(InodeId inode) const;
   // Returns those whose owner holds a record lock on `shard`.
   std::vector<proto::LockWaitChain> list_wait_chains(ShardId shard) const;
   // For a close. It starts with the call, and after an error or a cancellation it continues in the background, before
@@ -48,6 +51,8 @@ class LockTable {
   // Stores to a mapping of `inode` are lost. If this client has locks on it, the shard must revoke those of all
   // clients. Until then, the requests for its locks wait, and the caller must release no write lease of it.
   void report_store_loss(InodeId inode);
+  // Writes to `inode` are lost. Does the same for each mapped file with a common owner, whose stores may describe them.
+  void report_write_loss(InodeId inode);
   bool is_reporting_store_loss(InodeId inode) const { return reporting_inodes_.contains(inode); }
   // Returns once this client has applied that revocation. Fails only if it `may_time_out`.
   Task<Status> wait_for_store_loss_report(InodeId inode, bool may_time_out);
@@ -84,6 +89,7 @@ class LockTable {
 
   SessionTable& sessions_;
   const std::function<void(InodeId)> on_loss_;
+  const std::function<bool(InodeId)> is_mapped_;
   std::map<OwnerKey, OwnerLocks> owners_;
   std::map<OwnerKey, LockHolder> lost_locks_;
   std::set<InodeId> reporting_inodes_;

@@ -80,6 +80,7 @@ void OpenFile::record_write_back() {
 
 void OpenFile::record_loss(const Status& cause) {
   if (has_write_backs) locks.report_store_loss(inode);
+  locks.report_write_loss(inode);
   context.sessions.get_restart_log().put({RestartRecord::kUnseenLoss, {inode}}, cause);
   fail_handles(cause);
   unseen_losses[inode] = {cause};

@@ -13,6 +13,7 @@ from harness import Cluster, kill_processes, run_command
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import LIBC, open_descriptor, requires_root
 from test_lock_loss import get_errno
+from test_lost_stores import connect_to_database
 from test_mappings import is_loadable
 from test_mount_restart import crash_and_restart
 
@@ -24,14 +25,6 @@ import mmap, os, sys
 mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
 print(mapping[:].decode(), flush=True)
 sys.stdin.read()
-"""
-SQLITE_SCRIPT = """
-import sqlite3, sys
-
-connection = sqlite3.connect("database", isolation_level=None, timeout=20)
-connection.execute("PRAGMA synchronous=FULL")
-for statement in sys.stdin:
-    print(connection.execute(statement).fetchall(), flush=True)
 """
 
 
@@ -92,41 +85,36 @@ def test_lost_stores_fail_one_fsync_of_a_new_descriptor_without_a_loop_device(
         assert error_numbers[1] == 0
 
 
-@contextlib.contextmanager
-def connect_to_database(mount):
-    """Yields a function that runs one statement in another process, and returns its rows, or "" after an error."""
-    options = {"cwd": mount, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    with subprocess.Popen([sys.executable, "-c", SQLITE_SCRIPT], **options) as process:
-
-        def run_statement(statement):
-            print(statement, file=process.stdin, flush=True)
-            return process.stdout.readline().strip()
-
-        try:
-            assert run_statement("PRAGMA journal_mode=WAL") == "[('wal',)]"
-            yield run_statement
-        finally:
-            process.kill()
-
-
-# The mount commits the writes by itself after 1 s, which can precede its pause.
-@mark_known_issue("the index is committed before the writes to the database that it describes", is_race=True)
-def test_sqlite_keeps_its_commits_if_the_writes_of_a_partial_checkpoint_are_lost(cluster, mounts):
-    paused_mount, mount = mounts
-    with connect_to_database(paused_mount) as writer, connect_to_database(mount) as reader:
+# The mount commits the write by itself after 1 s, which can precede its crash.
+@mark_known_issue("the index is committed before the writes to the log, on which SQLite has no lock", is_race=True)
+def test_a_synced_commit_outlasts_the_loss_of_an_unsynced_one_on_another_mount(cluster, monkeypatch):
+    monkeypatch.setattr(Cluster, "restarts_mounts", True)
+    crashing_mount, mount = cluster.mount(), cluster.mount()
+    with connect_to_database(crashing_mount) as first, connect_to_database(mount) as second:
         for statement in ("CREATE TABLE first (id)", "CREATE TABLE second (id)", "PRAGMA wal_checkpoint(TRUNCATE)"):
-            assert writer(statement)
-        assert writer("INSERT INTO first VALUES (1)")
-        assert reader("BEGIN") and reader("SELECT * FROM second")
-        assert writer("INSERT INTO second VALUES (2)")
-        assert writer("PRAGMA wal_checkpoint(PASSIVE)") == "[(0, 2, 1)]"
-        (mount / "database-shm").read_bytes()
-        with cluster.pause_mount(paused_mount):
-            (mount / "database").read_bytes()
-        with connect_to_database(mount) as new_connection:
-            rows = new_connection("SELECT * FROM first")
+            assert first(statement)
+        assert first("PRAGMA synchronous=NORMAL")
+        assert first("INSERT INTO first VALUES (0)") and second("SELECT * FROM first")
+        assert first("INSERT INTO first VALUES (1)") and second("SELECT * FROM second")
+        crash_and_restart(crashing_mount)
+        expected_rows = "[(2,)]" if second("INSERT INTO second VALUES (2)") else "[]"
+    with connect_to_database(mount) as new_connection:
+        rows = new_connection("SELECT * FROM second")
     with expect_known_failure():
-        assert rows in ("[(1,)]", "")
+        assert rows == expected_rows
+
+
+@mark_known_issue("the shard cannot tell that a mapping of an O_RDWR descriptor is read-only")
+def test_the_pause_of_a_reader_with_a_read_only_mapping_fails_no_other_connection(cluster, mounts):
+    paused_mount, mount = mounts
+    with connect_to_database(mount, "delete") as writer, connect_to_database(paused_mount, "delete") as reader:
+        assert writer("PRAGMA mmap_size=1000000") and reader("PRAGMA mmap_size=1000000")
+        assert writer("CREATE TABLE rows (id)") and writer("INSERT INTO rows VALUES (1)")
+        assert reader("BEGIN") and reader("SELECT * FROM rows")
+        with cluster.pause_mount(paused_mount):
+            result = writer("INSERT INTO rows VALUES (2)")
+    with expect_known_failure():
+        assert result == "[]"
 
 
 @mark_known_issue("the sessions of the other lock holders must expire once for each file")

@@ -47,6 +47,14 @@ for line in sys.stdin:
         row_count[0] += 1
     print(*os.pread(data, row_count[0], 0), flush=True)
 """
+STATEMENT_SCRIPT = """
+import sqlite3, sys
+
+connection = sqlite3.connect("database", isolation_level=None, timeout=20)
+connection.execute("PRAGMA synchronous=FULL")
+for statement in sys.stdin:
+    print(connection.execute(statement).fetchall(), flush=True)
+"""
 with_each_program = pytest.mark.parametrize("script", [SQLITE_SCRIPT, COUNTER_SCRIPT], ids=["sqlite", "counter"])
 
 
@@ -73,6 +81,23 @@ def connect(cluster, script):
             return run_request
 
         yield start_process
+
+
+@contextlib.contextmanager
+def connect_to_database(mount, journal_mode="wal"):
+    """Yields a function that runs one statement in another process, and returns its rows, or "" after an error."""
+    options = {"cwd": mount, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([sys.executable, "-c", STATEMENT_SCRIPT], **options) as process:
+
+        def run_statement(statement):
+            print(statement, file=process.stdin, flush=True)
+            return process.stdout.readline().strip()
+
+        try:
+            assert run_statement(f"PRAGMA journal_mode={journal_mode}") == str([(journal_mode,)])
+            yield run_statement
+        finally:
+            process.kill()
 
 
 def commit_with_dirty_index(writer, mount):
@@ -157,6 +182,25 @@ def test_a_mount_that_stops_ends_no_lock_of_another(cluster, mounts, connect):
     cluster.mount_processes[mount].terminate()
     assert cluster.mount_processes[mount].wait(60) == 0
     assert idle_connection(2) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("reader_index", [0, 1], ids=["one_mount", "two_mounts"])
+def test_the_index_does_not_outlast_the_lost_writes_of_a_partial_checkpoint(cluster, mounts, reader_index):
+    paused_mount, other_mount = mounts
+    mount = mounts[reader_index]
+    with connect_to_database(paused_mount) as writer, connect_to_database(mount) as reader:
+        for statement in ("CREATE TABLE first (id)", "CREATE TABLE second (id)", "PRAGMA wal_checkpoint(TRUNCATE)"):
+            assert writer(statement)
+        assert writer("INSERT INTO first VALUES (1)")
+        assert reader("BEGIN") and reader("SELECT * FROM second")
+        assert writer("INSERT INTO second VALUES (2)")
+        assert writer("PRAGMA wal_checkpoint(PASSIVE)") == "[(0, 2, 1)]"
+        if mount == other_mount:
+            (mount / "database-shm").read_bytes()
+        with cluster.pause_mount(paused_mount):
+            (other_mount / "database").read_bytes()
+        with connect_to_database(mount) as new_connection:
+            assert new_connection("SELECT * FROM first") == "[(1,)]"
 
 
 def test_lost_writes_without_a_mapping_end_no_lock(cluster, mounts):
