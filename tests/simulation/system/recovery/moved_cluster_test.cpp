@@ -1,5 +1,6 @@
 // Restores that create a copy of a cluster. See docs/recovery.md.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/bootstrap.h"
 #include "cluster/generation.h"
@@ -91,6 +92,27 @@ TEST_P(MovedRackTest, ACopyTakesTheRacksOfItsMachines) {
   EXPECT_EQ(status->health(), proto::GetClusterStatus::HEALTHY);
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), testing::IsEmpty());
   EXPECT_TRUE(fixture.run_fsck().is_clean());
+}
+
+// A known issue (O39): a group of ten pieces does not fit into five racks.
+TEST(MovedRackKnownIssueTest, ADryRunFailsIfTheMachinesHaveTooFewRacks) {
+  RecoveryFixture fixture(RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/10));
+  fixture.write_file("/file", 8 * kMiB);
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  const std::vector<ServerId> servers = fixture.list_running_servers();
+  fixture.crash_servers(servers);
+  for (const ServerId id : servers) {
+    fixture.cluster.change_address(id);
+    fixture.cluster.get_server(id).record.set_rack(id / 2);
+  }
+  fixture.erase_stores(servers, "");
+  recovery::RecoveryOptions options = fixture.make_options(true);
+  options.target = RecoveryTarget::kMove;
+  options.is_dry_run = true;
+  const Status dry_run = fixture.run_recovery(options);
+  options.is_dry_run = false;
+  ASSERT_THAT(fixture.run_recovery(options).get_message(), testing::HasSubstr("failure domains"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(dry_run.is_ok()), "dry_run");
 }
 
 // Servers 0 to 4 are the real cluster. Each copy takes five further machines, with the same ids.
