@@ -130,16 +130,20 @@ struct FileSystem::Components : client::SessionObserver {
   }
 
   // The stores to a locked file may describe the writes to the other files that its owners have locked, as an index
-  // does. So those are committed first. The wait ends with the session, because the pages must be dropped then.
-  Task<> commit_writes_before_stores(const client::OpenFile& mapped_file) const {
+  // does. So those are committed first. The wait ends once a renewal is overdue, because the pages may have to be
+  // dropped from then on.
+  Task<> commit_writes_before_stores(const client::OpenFile& mapped_file) {
+    const auto get_deadline = [&] { return mapped_file.session.get_expiry_time() - timeouts::kMaxInvalidationLead; };
     for (const InodeId inode : locks.list_files_with_common_owner(mapped_file.inode)) {
       const auto file = files.find_file(inode);
       if (!file || file->pipeline.is_empty()) continue;
+      // The pin tells the shard that a recall of the pages waits for the drives.
+      const client::ShardSession::Pin pin = stripe_ids.pin_ranges(mapped_file.inode);
       const Future<Status> result;  // The pipeline reports a loss by itself.
       TaskScope scope;
       scope.spawn([&]() -> Task<> { result.set(co_await file->pipeline.flush(/*may_time_out=*/true)); });
-      while (!result.is_ready() && mapped_file.session.is_valid())
-        co_await run_with_deadline(result.wait(), mapped_file.session.get_expiry_time());
+      while (!result.is_ready() && mapped_file.session.is_valid() && get_time() < get_deadline())
+        co_await run_with_deadline(result.wait(), get_deadline());
     }
   }
 

@@ -132,9 +132,10 @@ def test_a_new_connection_on_the_same_mount_has_all_commits(cluster, mounts, con
     else:
         read_index_during_pause(cluster, mount, other_mount)
     assert connect(mount)(2) == [0, 1, 2]
-    # The kernel can have written the index back before the crash, and then nothing is lost.
-    assert writer() in (None, [0, 1, 2])
-    assert connect(other_mount)() == [0, 1, 2]
+    # The kernel can have written the index back before a crash, and then nothing is lost.
+    rows = writer(3)
+    assert rows is None or (fault == "crash" and rows == [0, 1, 2, 3])
+    assert connect(other_mount)() == (rows or [0, 1, 2])
 
 
 @with_each_program
@@ -167,7 +168,8 @@ def test_an_idle_connection_on_another_mount_gets_no_old_index(cluster, mounts, 
         if fault == "failover":
             cluster.kill_servers(cluster.get_status()["metadata"]["leader_servers"][0])
     rows = [0, 1, 9] if fault == "upgrades" else [0, 1]
-    assert idle_connection() in (None, rows)
+    may_have_written_back = fault in ("crash", "two_crashes", "abort")
+    assert idle_connection() in ((None, rows) if may_have_written_back else (None,))
     assert connect(other_mount)(2) == [*rows, 2]
 
 

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "admin/clients/client_calls.h"
+#include "common/timeouts.h"
 #include "simulation/system/support/space_budget_fixture.h"
 
 namespace dcfs {
@@ -281,6 +282,30 @@ TEST_F(LostStoreTest, AnEvictionEndsAllLocksOnTheFile) {
   SimulatedClient& administrator = cluster_.get_administrator();
   EXPECT_TRUE(cluster_.run(administrator, [&] { return evict_client(*administrator.cluster, kClientId); }).is_ok());
   EXPECT_FALSE(set_lock(idle_mount_, proto::FileLock::SHARED).is_ok());
+}
+
+TEST_F(LostStoreTest, WritesToAnotherLockedFileDelayNoInvalidationBeforeTheExpiry) {
+  const CreatedFile large = writer_.create("large");
+  ASSERT_TRUE(writer_.write(large.handle, 3 * kGiB, "x").is_ok());
+  const FileHandle handle = storing_mount_.open(large.attributes.inode_id(), kReadOnly);
+  for (uint64_t offset = 0; offset < 3 * kGiB; offset += 4 * kMiB) {
+    ASSERT_TRUE(
+        storing_mount_.run([&](FileSystem& files) { return files.read_pages(handle, offset, 4 * kMiB); }).is_ok());
+  }
+  store_under_lock();
+  storing_mount_.run_access(kBlockSize);
+  const CreatedFile log = storing_mount_.create("log");
+  proto::SetLock::Request request;
+  request.set_inode_id(log.attributes.inode_id());
+  request.mutable_lock()->set_type(proto::FileLock::EXCLUSIVE);
+  *request.mutable_lock()->mutable_range() = kWholeFile.to_proto();
+  ASSERT_TRUE(storing_mount_.run([&](FileSystem& files) { return files.set_lock(request); }).is_ok());
+  ASSERT_TRUE(storing_mount_.write(log.handle, 0, "l").is_ok());
+  ASSERT_TRUE(storing_mount_.has_page(1));
+  set_isolated(true);
+  // The pages take 1.5 s to drop, and the lease lasts at least a renewal interval less than its duration.
+  simulator_.run_for(timeouts::kClientLeaseDuration - timeouts::kSessionRenewalInterval - 200ms);
+  EXPECT_FALSE(storing_mount_.has_page(1));
 }
 
 // The parameter is the time from the partition to the crash of the leader.
