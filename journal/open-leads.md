@@ -42,6 +42,8 @@ They come from the testers and developers (models) of releases 0.5.0 to 0.5.3. N
 - fsspec: a recursive `copy` skips a file whose target is a dangling link, and `mv` of a link onto its target destroys the file, probably like the local file system. `ls` gives `EINVAL` if a link is replaced meanwhile, and `blockcache::dcfs://` raises `AttributeError`.
 - Seen once each on an overloaded machine: `EBUSY` from `umount` after a crash in an outage, and a second `EINTR` in `test_a_mount_in_a_namespace_without_a_process_follows_a_rename` (probably E41).
 - At load averages above 100, histories had renames and copies of 6 to 11 s. A paused mount of 0.5.1 had calls of 36 s in an outage of 35 s, and of 8.8 s (probably E33).
+- [Seen once](checks-of-0.5.3.md#reproducers-of-the-bugs-of-release-041) on an overloaded machine: relayed clients with round trips of 1 s replaced their relays until they were fenced.
+- `dcfs locate` once failed with "the map lacks placement group" beside restarts.
 - inotify can miss events during the 0.75 s of U7.
 
 ## Space and rebuilds

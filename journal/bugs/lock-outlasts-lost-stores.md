@@ -20,7 +20,10 @@
   The wait recurs for each file (E150): reading 8 files of a dead mount took 26 s instead of 3 s. Revoking the locks on all its files at once would end locks whose stores a paused mount still has.
   Any mapping of an `O_RDWR` descriptor counts, because `mprotect` can make it writable without a request (E151). So the death of a reader with SQLite's `mmap_size` raises `SIGBUS` in other connections, also with a rollback journal.
 - **The index outlasted lost writes to the database** (the same tester). A partial checkpoint writes to it without `fsync`, and records that in the index. If those writes were lost and no store was, connections skipped the frames.
-  Now a write-back to a locked file waits for the writes to the other files on which an owner of its record locks has one too. A loss of such writes counts as lost stores. The wait ends with the session's validity, so a second fault just after a partition can still break that order.
+  Now a write-back to a locked file waits for the writes to the other files on which an owner of its record locks has one too. A loss of such writes counts as lost stores. The wait ends once a renewal is overdue, so a second fault just after a partition or failover can still break that order.
+- **That wait had four regressions,** found by another tester (a model). On a slow link the shard saw no progress for the mapped file, and revoked its lease: the wait now pins it (`test_a_store_that_waits_for_a_slow_link_is_kept`).
+  It lasted until the session's expiry, and so delayed the early invalidation of a cut-off mount's pages (`WritesToAnotherLockedFileDelayNoInvalidationBeforeTheExpiry`). Ending it at the estimated start of the invalidation failed, probably because the estimate falls as pages are dropped. On real processes under load, old bytes now outlasted the other mount's `fsync` in 1 of 3 runs, by 0.02 s, as they do without the wait (L10).
+  The other two are open (L153): an outage of the other file's shard outlasts the recall, or delays `msync`. The wait stays, because they need a lost quorum and give an error, whereas one crash lost synced commits silently.
 - **Open: it outlasts lost writes to the log,** on which SQLite has no lock. With `synchronous=NORMAL` they are buffered when the index is committed. Later commits, synced ones too, then follow a gap in the log, and vanish at its recovery.
   Untried: commit all earlier writes of the mount before the stores. Each recall of such a page would wait for unrelated files and their shards.
 - **Not covered.** Stores by a mount that has no lock on the file (L130), also if it has released it after a `close` that timed out. A fault during a punch on the same mount, until the next lock request.
