@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(dcfs VERSION 0.5.3 LANGUAGES C CXX)
+project(dcfs VERSION 0.6.0 LANGUAGES C CXX)
 
 if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
   message(FATAL_ERROR "dcfs requires clang 19 or later: g++ 12 miscompiles temporaries in co_await expressions.")

@@ -26,7 +26,7 @@ class BuildExtensionWithLibrary(build_ext):  # type: ignore[misc]
 
 setup(
     name="dcfs",
-    version="0.5.3",
+    version="0.6.0",
     description="Client of the dcfs distributed file system",
     python_requires=">=3.10",
     extras_require={"fsspec": ["fsspec>=2022.11"]},

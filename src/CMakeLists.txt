@@ -1,4 +1,6 @@
 dcfs_add_library(common spdlog::spdlog PkgConfig::ISAL PkgConfig::TOML)
+# It includes <linux/tcp.h>, which conflicts with the <netinet/tcp.h> of Boost.Asio.
+set_property(SOURCE runtime/tcp/socket.cpp PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
 dcfs_add_library(runtime dcfs_common dcfs_proto Boost::headers OpenSSL::SSL PkgConfig::GCRYPT Threads::Threads)
 dcfs_add_library(codec dcfs_common dcfs_proto PkgConfig::ISAL)
 dcfs_add_library(drive dcfs_runtime dcfs_codec PkgConfig::URING)
@@ -11,7 +13,7 @@ dcfs_add_library(manager dcfs_cluster dcfs_codec dcfs_placement dcfs_raft)
 dcfs_add_library(metadata dcfs_cluster dcfs_codec dcfs_placement dcfs_raft)
 dcfs_add_library(storage dcfs_cluster dcfs_codec dcfs_drive)
 dcfs_add_library(client dcfs_cluster dcfs_codec)
-set_property(SOURCE client/monitoring/client_reporter.cpp PROPERTY COMPILE_DEFINITIONS DCFS_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(dcfs_client PRIVATE DCFS_VERSION="${PROJECT_VERSION}")
 dcfs_add_library(compaction dcfs_client)
 
 dcfs_add_library(server dcfs_compaction dcfs_manager dcfs_metadata dcfs_storage)

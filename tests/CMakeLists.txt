@@ -25,6 +25,7 @@ target_link_libraries(manager_benchmark PRIVATE modelled_server dcfs_admin CLI11
 dcfs_add_test(simulation system modelled_server dcfs_admin dcfs_fuse dcfs_server dcfs_simulation)
 
 file(GLOB fault_simulation_sources CONFIGURE_DEPENDS simulation/random_faults/*.cpp)
+dcfs_merge_sources(fault_simulation_sources)
 add_executable(fault_simulation ${fault_simulation_sources} simulation/system/support/simulated_cluster.cpp)
 target_include_directories(fault_simulation PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fault_simulation PRIVATE dcfs_bench dcfs_fuse dcfs_simulation CLI11::CLI11)

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "admin/recovery/cluster_survey.h"
-#include "cluster/generation.h"
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
+#include "cluster/recovery/generation.h"
 #include "common/hash.h"
 #include "common/timeouts.h"
 #include "proto/metadata.pb.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/team_credentials.h"
+#include "cluster/access/team_credentials.h"
 #include "proto/credentials.pb.h"
 
 // All of these require the administrator role.

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "admin/fault_list.h"
+#include "admin/status/fault_list.h"
 #include "common/transient_error.h"
 
 namespace dcfs {

@@ -6,16 +6,16 @@
 
 #include "admin/bootstrap.h"
 #include "admin/manager_change.h"
-#include "cluster/witness_set.h"
+#include "cluster/recovery/witness_set.h"
 #include "common/timeouts.h"
 #include "manager/membership/mode_rules.h"
 
 namespace dcfs {
 namespace {
 
-using ClusterStatus = proto::GetClusterStatus;
+using StatusMethod = proto::GetClusterStatus;
 // Returns what is still to happen, or an empty string. An error ends the wait.
-using ProgressCheck = std::function<Result<std::string>(const ClusterStatus::Response&, const ClusterStatus::Server&)>;
+using ProgressCheck = std::function<Result<std::string>(const StatusMethod::Response&, const StatusMethod::Server&)>;
 
 constexpr Duration kCallTimeout = 20s;
 
@@ -42,14 +42,14 @@ Task<Status> wait_for_progress(ClusterClient& cluster, ServerId id, Duration tim
 }
 
 // Until the down timeout, a stopped server is shown as up.
-bool is_heard_since(const ClusterStatus::Server& server, TimePoint time) {
+bool is_heard_since(const StatusMethod::Server& server, TimePoint time) {
   return server.heartbeat_age_ms() * 1ms + timeouts::kRetryDelay < get_time() - time;
 }
 
 // Returns once the manager's state reflects every failure of a server before this call.
 Task<Status> wait_for_heartbeats(ClusterClient& cluster, ServerId id, Duration timeout) {
   return wait_for_progress(cluster, id, timeout, [start_time = get_time()](const auto& status, const auto&) {
-    for (const ClusterStatus::Server& server : status.servers()) {
+    for (const StatusMethod::Server& server : status.servers()) {
       if (server.record().state() == proto::UP && !is_heard_since(server, start_time))
         return fmt::format("server {} has sent no heartbeat", server.record().id());
     }
@@ -188,8 +188,8 @@ Task<Status> leave_maintenance(ClusterClient& cluster, ServerId server, Duration
       return manager::is_in_maintenance(other.record()) &&
              get_failure_domain(other.record()) == get_failure_domain(entry.record());
     });
-    return std::string(is_last && status.health() != ClusterStatus::HEALTHY ? "the cluster is not at full redundancy"
-                                                                            : "");
+    return std::string(is_last && status.health() != StatusMethod::HEALTHY ? "the cluster is not at full redundancy"
+                                                                           : "");
   });
 }
 

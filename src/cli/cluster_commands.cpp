@@ -1,5 +1,5 @@
 #include "admin/bootstrap.h"
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "admin/settings_change.h"
 #include "cli/command.h"
 #include "common/mount_privileges.h"

@@ -1,8 +1,8 @@
 #include "cli/command.h"
 
-#include "admin/background_process.h"
-#include "admin/status_report.h"
-#include "cluster/settings.h"
+#include "admin/local/background_process.h"
+#include "admin/status/status_report.h"
+#include "cluster/map/settings.h"
 
 namespace dcfs {
 namespace {

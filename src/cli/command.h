@@ -8,7 +8,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "common/units.h"
 #include "proto/cluster_map.pb.h"
 

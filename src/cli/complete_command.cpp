@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "cluster/settings.h"
+#include "cluster/map/settings.h"
 
 namespace dcfs {
 namespace {

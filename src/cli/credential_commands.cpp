@@ -32,7 +32,7 @@ Status write_team_config(const ClientConfig& config, const std::filesystem::path
   return values.save(path, kClientConfigKeys);
 }
 
-Status run_create(const std::filesystem::path& config_path, const CredentialArguments& arguments) {
+Status run_credential_create(const std::filesystem::path& config_path, const CredentialArguments& arguments) {
   DCFS_RETURN_IF_ERROR(check_resource_name("credential", arguments.name));
   const std::filesystem::path directory = arguments.directory;
   const std::filesystem::path key_path = directory / (arguments.name + ".pem");
@@ -86,7 +86,7 @@ Json describe_credential(const proto::CredentialRecord& credential, const proto:
       {"expiry_time", credential.expiry_time_ns() == 0 ? Json() : Json(format_wall_time(credential.expiry_time_ns()))}};
 }
 
-Status run_list(const std::filesystem::path& config_path, bool is_json) {
+Status run_credential_list(const std::filesystem::path& config_path, bool is_json) {
   Json rows = Json::array();
   DCFS_RETURN_IF_ERROR(run_cluster_task(config_path, Role::kAdministrator, [&](ClusterClient& cluster) -> Task<Status> {
     DCFS_CO_ASSIGN_OR_RETURN(auto listing, co_await list_credentials(cluster));
@@ -131,8 +131,9 @@ void add_lifetime_option(CLI::App& command, std::optional<Duration>& lifetime) {
 void add_credential_commands(CLI::App& app) {
   CLI::App& parent = *app.add_subcommand("credential", "Manage the credentials of teams")->require_subcommand(1);
   const auto arguments = std::make_shared<CredentialArguments>();
-  CLI::App& create = add_client_command(parent, "create", "Create a key that has access to some volumes",
-                                        [arguments](const auto& path) { return run_create(path, *arguments); });
+  CLI::App& create =
+      add_client_command(parent, "create", "Create a key that has access to some volumes",
+                         [arguments](const auto& path) { return run_credential_create(path, *arguments); });
   CLI::App& extend =
       add_client_command(parent, "extend", "Change the lifetime of a credential, or end its suspension",
                          [arguments](const auto& path) { return run_update(path, *arguments, /*revokes=*/false); });
@@ -148,7 +149,7 @@ void add_credential_commands(CLI::App& app) {
   create.add_option("--dir", arguments->directory, "The directory for NAME.pem and client.toml")->required();
   create.add_flag("--squash-root", arguments->squashes_root, "Treat root on its hosts as the user nobody");
   add_client_command(parent, "list", "Show the credentials", [arguments](const auto& path) {
-    return run_list(path, arguments->is_json);
+    return run_credential_list(path, arguments->is_json);
   }).add_flag("--json", arguments->is_json, "Print JSON");
 }
 

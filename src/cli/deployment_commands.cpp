@@ -1,9 +1,9 @@
 #include <boost/algorithm/string/replace.hpp>
 
-#include "admin/background_process.h"
 #include "admin/bootstrap.h"
-#include "admin/loss_report.h"
+#include "admin/local/background_process.h"
 #include "admin/root_directory.h"
+#include "admin/status/loss_report.h"
 #include "cli/command.h"
 #include "cli/stop_signals.h"
 #include "client/client_runtime.h"

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "admin/file_system_check.h"
-#include "admin/status_report.h"
-#include "admin/unlinked_file_purge.h"
+#include "admin/check/file_system_check.h"
+#include "admin/check/unlinked_file_purge.h"
+#include "admin/status/status_report.h"
 #include "cli/command.h"
 #include "client/client_runtime.h"
 #include "common/inode_number.h"
@@ -106,7 +106,7 @@ void print_text_report(const CheckReport& report) {
   }
 }
 
-void print_progress(const CheckProgress& progress) {
+void print_check_progress(const CheckProgress& progress) {
   const std::string line = fmt::format("{} {} of about {} stripes\n", progress.is_quick ? "Located" : "Verified",
                                        progress.checked_stripe_count, progress.stripe_count);
   std::ignore = std::fputs(line.c_str(), stderr);
@@ -119,7 +119,7 @@ void print_recovery_end() {
 struct FsckArguments {
   bool is_json = false;
   bool purges_unlinked_files = false;
-  CheckOptions options{.report_progress = print_progress, .report_recovery_end = print_recovery_end};
+  CheckOptions options{.report_progress = print_check_progress, .report_recovery_end = print_recovery_end};
 };
 
 Status run_fsck(const std::filesystem::path& config_path, const FsckArguments& arguments) {

@@ -2,7 +2,7 @@
 
 #include "cli/command.h"
 #include "client/client_config.h"
-#include "cluster/settings.h"
+#include "cluster/map/settings.h"
 
 namespace dcfs {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/client_runtime.h"
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "fuse/fuse_mount.h"
 
 // The client of a mount's process, whether that is the first one or a successor.

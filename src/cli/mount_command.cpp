@@ -1,7 +1,7 @@
 #include <csignal>
 
-#include "admin/background_process.h"
-#include "admin/mount_process.h"
+#include "admin/local/background_process.h"
+#include "admin/local/mount_process.h"
 #include "cli/command.h"
 #include "cli/mount_client.h"
 #include "cli/mount_point.h"

@@ -4,12 +4,12 @@
 #include <poll.h>
 #include <sys/signalfd.h>
 
-#include "admin/background_process.h"
+#include "admin/local/background_process.h"
 #include "cli/mount_client.h"
 #include "client/upgrade/client_state.h"
 #include "client/upgrade/logged_map.h"
-#include "cluster/lineage_succession.h"
-#include "cluster/volumes.h"
+#include "cluster/files/volumes.h"
+#include "cluster/recovery/lineage_succession.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "fuse/upgrade/mount_dependencies.h"

@@ -2,8 +2,8 @@
 #include <unistd.h>
 
 #include "admin/manager_query.h"
-#include "admin/overdue_servers.h"
-#include "admin/status_report.h"
+#include "admin/status/overdue_servers.h"
+#include "admin/status/status_report.h"
 #include "cli/command.h"
 #include "cli/terminal.h"
 

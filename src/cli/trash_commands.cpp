@@ -1,7 +1,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <nlohmann/json.hpp>
 
-#include "admin/status_report.h"
+#include "admin/status/status_report.h"
 #include "cli/client_tasks.h"
 #include "client/volume/trash_client.h"
 #include "client/volume/volume_calls.h"

@@ -1,10 +1,10 @@
 #include <fmt/format.h>
 
 #include "admin/manager_query.h"
-#include "admin/restart_command.h"
-#include "admin/rolling_restart.h"
-#include "admin/status_report.h"
-#include "admin/upgrade.h"
+#include "admin/status/status_report.h"
+#include "admin/upgrade/restart_command.h"
+#include "admin/upgrade/rolling_restart.h"
+#include "admin/upgrade/upgrade.h"
 #include "cli/command.h"
 #include "manager/membership/upgrade_rules.h"
 #include "server/server_runtime.h"

@@ -6,7 +6,7 @@
 
 #include "cli/client_tasks.h"
 #include "client/volume/volume_calls.h"
-#include "cluster/trash.h"
+#include "cluster/files/trash.h"
 #include "common/timeouts.h"
 
 namespace dcfs {
@@ -94,7 +94,7 @@ void print_volume_table(const proto::ListVolumes::Response& response) {
   }
 }
 
-Status run_list(const std::filesystem::path& config_path, bool is_json) {
+Status run_volume_list(const std::filesystem::path& config_path, bool is_json) {
   proto::ListVolumes::Response response;
   DCFS_RETURN_IF_ERROR(run_cluster_task(config_path, Role::kClient, [&](ClusterClient& cluster) -> Task<Status> {
     const TimePoint deadline = get_time() + timeouts::kCallTimeout;
@@ -111,7 +111,7 @@ Status run_list(const std::filesystem::path& config_path, bool is_json) {
   return {};
 }
 
-Task<Status> run_create(ClusterClient& cluster, const VolumeArguments& arguments) {
+Task<Status> run_volume_create(ClusterClient& cluster, const VolumeArguments& arguments) {
   proto::Ownership root;
   root.set_mode(kRootPermissions);
   root.set_user_id(geteuid());
@@ -141,11 +141,11 @@ void add_volume_commands(CLI::App& app) {
                               [&](ClusterClient& cluster) { return run(cluster, *arguments); });
     });
   };
-  add_volume_options(add_change("create", "Create a volume", run_create), *arguments);
+  add_volume_options(add_change("create", "Create a volume", run_volume_create), *arguments);
   add_volume_options(add_change("set", "Change the settings of a volume", run_set), *arguments);
   add_change("delete", "Delete an empty volume", run_delete).add_option("NAME", arguments->name)->required();
   add_client_command(parent, "list", "Show the volumes, their usage and their limits", [arguments](const auto& path) {
-    return run_list(path, arguments->is_json);
+    return run_volume_list(path, arguments->is_json);
   }).add_flag("--json", arguments->is_json, "Print JSON");
 }
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "client/monitoring/client_reporter.h"
-#include "cluster/peer_connector.h"
+#include "cluster/routing/peer_connector.h"
 #include "common/descriptor_limit.h"
 #include "common/log.h"
 #include "common/timeouts.h"

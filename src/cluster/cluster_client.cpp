@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <bit>
 
-#include "cluster/address_check.h"
-#include "cluster/generation.h"
-#include "cluster/group_loader.h"
-#include "cluster/racks.h"
-#include "cluster/relay_client.h"
-#include "cluster/seed_search.h"
+#include "cluster/map/group_loader.h"
+#include "cluster/map/racks.h"
+#include "cluster/recovery/address_check.h"
+#include "cluster/recovery/generation.h"
+#include "cluster/routing/relay_client.h"
+#include "cluster/routing/seed_search.h"
 #include "common/scope_exit.h"
 #include "common/timeouts.h"
 #include "common/transient_error.h"

@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/cluster_map.h"
-#include "cluster/leader_locator.h"
+#include "cluster/map/cluster_map.h"
+#include "cluster/routing/leader_locator.h"
 #include "runtime/async/mailbox.h"
 #include "runtime/rpc/rpc.h"
 

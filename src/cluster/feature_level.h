@@ -24,7 +24,7 @@ struct FeatureLevel {
 // The level of a cluster that stores none, and of a server or client that reports none.
 inline constexpr FeatureLevel kBaseFeatureLevel{2};
 // The highest level that this program supports. A new cluster starts there.
-inline constexpr FeatureLevel kMaxFeatureLevel{5};
+inline constexpr FeatureLevel kMaxFeatureLevel{6};
 
 // Converts a field of a message, which is 0 if the sender is at the base level.
 constexpr FeatureLevel decode_feature_level(uint32_t field) {

@@ -1,5 +1,5 @@
-#include "cluster/team_credentials.h"
-#include "cluster/volumes.h"
+#include "cluster/access/team_credentials.h"
+#include "cluster/files/volumes.h"
 #include "manager/leader.h"
 
 namespace dcfs::manager {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "cluster/generation.h"
-#include "cluster/peer_connector.h"
-#include "cluster/racks.h"
-#include "cluster/witness_set.h"
+#include "cluster/map/racks.h"
+#include "cluster/recovery/generation.h"
+#include "cluster/recovery/witness_set.h"
+#include "cluster/routing/peer_connector.h"
 #include "codec/stripe_layout.h"
 #include "common/log.h"
 #include "common/timeouts.h"

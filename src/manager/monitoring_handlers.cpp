@@ -1,6 +1,6 @@
 // The leader's methods of monitoring.proto.
-#include "cluster/backup_time.h"
 #include "cluster/client_statistics.h"
+#include "cluster/recovery/backup_time.h"
 #include "common/timeouts.h"
 #include "manager/leader.h"
 

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <utility>
 
-#include "cluster/file_range.h"
+#include "cluster/files/file_range.h"
 #include "common/status.h"
 #include "metadata/limits.h"
 

@@ -6,8 +6,8 @@
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
-#include "cluster/backup_time.h"
 #include "cluster/client_statistics.h"
+#include "cluster/recovery/backup_time.h"
 #include "runtime/async/traffic_class.h"
 
 namespace dcfs::monitor {

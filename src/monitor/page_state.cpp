@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "admin/clients/client_report.h"
-#include "admin/fault_list.h"
+#include "admin/status/fault_list.h"
 
 namespace dcfs::monitor {
 namespace {

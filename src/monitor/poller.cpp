@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "admin/manager_query.h"
-#include "admin/overdue_servers.h"
+#include "admin/status/overdue_servers.h"
 #include "client/volume/usage.h"
 #include "client/volume/volume_calls.h"
 #include "cluster/client_statistics.h"

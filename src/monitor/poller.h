@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "admin/status_report.h"
+#include "admin/status/status_report.h"
 #include "client/client_runtime.h"
 #include "proto/monitoring.pb.h"
 #include "proto/volumes.pb.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/group_loader.h"
+#include "cluster/map/group_loader.h"
 #include "common/timeouts.h"
 #include "proto/credentials.pb.h"
 

@@ -4,8 +4,8 @@
 #include <mutex>
 #include <vector>
 
+#include "cluster/access/team_credentials.h"
 #include "cluster/cluster_client.h"
-#include "cluster/team_credentials.h"
 #include "manager/manager_service.h"
 #include "metadata/metadata_service.h"
 #include "proto/manager.pb.h"

@@ -6,8 +6,8 @@
 #include <bit>
 #include <ranges>
 
-#include "cluster/address_check.h"
-#include "cluster/generation.h"
+#include "cluster/recovery/address_check.h"
+#include "cluster/recovery/generation.h"
 #include "common/hash.h"
 #include "common/log.h"
 #include "common/timeouts.h"

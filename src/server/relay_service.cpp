@@ -1,6 +1,6 @@
 #include "server/relay_service.h"
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/timeouts.h"
 
 namespace dcfs {

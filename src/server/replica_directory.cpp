@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/seed_search.h"
+#include "cluster/routing/seed_search.h"
 #include "common/timeouts.h"
 #include "proto/manager.pb.h"
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "cluster/drive_call.h"
+#include "cluster/routing/drive_call.h"
 #include "common/timeouts.h"
 #include "proto/storage.pb.h"
 #include "storage/drives/map_queries.h"

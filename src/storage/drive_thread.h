@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "cluster/peer_connector.h"
+#include "cluster/routing/peer_connector.h"
 #include "runtime/async/thread_bound.h"
 #include "storage/pieces/hot_piece_cache.h"
 #include "storage/pieces/slot_cleaner.h"

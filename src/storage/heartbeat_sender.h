@@ -3,7 +3,7 @@
 #include <set>
 #include <string>
 
-#include "cluster/listener_prober.h"
+#include "cluster/health/listener_prober.h"
 #include "storage/drive_thread.h"
 #include "storage/slot_reporter.h"
 

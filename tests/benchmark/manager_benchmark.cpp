@@ -5,7 +5,7 @@
 #include <deque>
 #include <thread>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "client/client_runtime.h"
 #include "support/modelled_server.h"
 

@@ -6,11 +6,11 @@
 #include <deque>
 #include <thread>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "bench/process_usage.h"
 #include "client/client_runtime.h"
 #include "client/metadata/stripe_id_allocator.h"
-#include "cluster/file_range.h"
+#include "cluster/files/file_range.h"
 #include "codec/stripe_layout.h"
 #include "proto/raft.pb.h"
 

@@ -14,7 +14,7 @@ constexpr size_t kFileCount = 32;
 constexpr size_t kMountCount = 4;
 constexpr uint64_t kReadSize = kMiB;
 constexpr uint64_t kDriveSizeFactor = 4;
-constexpr double kPollSeconds = 0.1;
+constexpr double kGrowthPollSeconds = 0.1;
 constexpr double kMaxWaitSeconds = 1200;
 
 Result<ClusterStatus> wait_for_rebalancing(RunState& run, StatusMonitor& monitor, bool is_active) {
@@ -23,7 +23,7 @@ Result<ClusterStatus> wait_for_rebalancing(RunState& run, StatusMonitor& monitor
     DCFS_RETURN_IF_ERROR(run.get_status());
     DCFS_ASSIGN_OR_RETURN(ClusterStatus status, monitor.fetch_status());
     if (status.is_rebalancing() == is_active) return status;
-    run.sleep_until(run.get_seconds() + kPollSeconds);
+    run.sleep_until(run.get_seconds() + kGrowthPollSeconds);
   }
   return make_error(ErrorCode::kTimeout, "rebalancing did not {} in {} s", is_active ? "start" : "end",
                     kMaxWaitSeconds);

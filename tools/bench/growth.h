@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "bench/run_state.h"
 #include "common/units.h"
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "bench/open_loop_readers.h"
 #include "bench/status_monitor.h"
 

@@ -11,7 +11,7 @@
 #include <future>
 
 #include "admin/bootstrap.h"
-#include "admin/mount_process.h"
+#include "admin/local/mount_process.h"
 #include "client/client_runtime.h"
 #include "common/timeouts.h"
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "bench/file_set.h"
 
 namespace dcfs::bench {

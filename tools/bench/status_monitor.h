@@ -7,8 +7,8 @@
 #include <thread>
 #include <vector>
 
-#include "admin/background_process.h"
-#include "admin/status_report.h"
+#include "admin/local/background_process.h"
+#include "admin/status/status_report.h"
 #include "bench/run_state.h"
 #include "client/client_runtime.h"
 

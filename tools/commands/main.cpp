@@ -1,4 +1,4 @@
-#include "admin/background_process.h"
+#include "admin/local/background_process.h"
 #include "cli/program.h"
 #include "commands/commands.h"
 

@@ -1,7 +1,7 @@
 #include <fmt/ranges.h>
 
-#include "admin/loss_report.h"
-#include "cluster/settings.h"
+#include "admin/status/loss_report.h"
+#include "cluster/map/settings.h"
 #include "codec/stripe_layout.h"
 #include "commands/commands.h"
 #include "projection/projection.h"

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
 #include "placement/space.h"
 #include "projection/transfer_model.h"
 

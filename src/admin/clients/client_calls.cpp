@@ -2,7 +2,7 @@
 
 #include "admin/bootstrap.h"
 #include "admin/recovery/drive_marks.h"
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/timeouts.h"
 
 namespace dcfs {

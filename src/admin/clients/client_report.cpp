@@ -3,7 +3,7 @@
 #include <cmath>
 #include <ranges>
 
-#include "cluster/client_identity.h"
+#include "cluster/access/client_identity.h"
 #include "common/inode_number.h"
 
 namespace dcfs {

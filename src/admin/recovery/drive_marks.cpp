@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/lineage.h"
+#include "cluster/recovery/lineage.h"
 #include "common/timeouts.h"
 
 namespace dcfs::recovery {

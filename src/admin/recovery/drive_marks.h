@@ -1,8 +1,8 @@
 #pragma once
 
 #include "admin/recovery/cluster_survey.h"
-#include "admin/recovery/remote_export.h"
-#include "cluster/restore_marks.h"
+#include "admin/recovery/import/remote_export.h"
+#include "cluster/recovery/restore_marks.h"
 
 // Writes and reads the RestoreMarks of a whole cluster's data drives.
 namespace dcfs::recovery {

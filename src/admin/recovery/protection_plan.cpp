@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/lineage.h"
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
+#include "cluster/recovery/lineage.h"
 
 namespace dcfs::recovery {
 namespace {

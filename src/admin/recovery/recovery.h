@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "admin/recovery/namespace_repair.h"
+#include "admin/recovery/repair/namespace_repair.h"
 
 namespace dcfs::recovery {
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/timeouts.h"
 
 namespace dcfs::recovery {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/recovery/backup_file.h"
+#include "admin/recovery/backup/backup_file.h"
 #include "admin/recovery/cluster_survey.h"
 
 namespace dcfs::recovery {

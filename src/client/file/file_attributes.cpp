@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/attribute_changes.h"
+#include "cluster/files/attribute_changes.h"
 #include "common/file_mode.h"
 #include "common/scope_exit.h"
 

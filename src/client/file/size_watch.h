@@ -2,7 +2,7 @@
 
 #include "client/metadata/metadata_client.h"
 #include "client/types/file_types.h"
-#include "cluster/file_size.h"
+#include "cluster/files/file_size.h"
 
 namespace dcfs::client {
 

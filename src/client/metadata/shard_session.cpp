@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "client/upgrade/restart_log.h"
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "common/transient_error.h"

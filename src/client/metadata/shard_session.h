@@ -7,7 +7,7 @@
 
 #include "client/metadata/pending_requests.h"
 #include "cluster/cluster_client.h"
-#include "cluster/stall_detector.h"
+#include "cluster/health/stall_detector.h"
 #include "common/inode_number.h"
 #include "proto/metadata.pb.h"
 

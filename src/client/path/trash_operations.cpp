@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "client/path/path_operations.h"
-#include "cluster/trash.h"
+#include "cluster/files/trash.h"
 
 namespace dcfs::library {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 #include "codec/stripe_layout.h"
 
 namespace dcfs {

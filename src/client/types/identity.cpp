@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <fstream>
 
-#include "cluster/ownership.h"
-#include "cluster/team_credentials.h"
+#include "cluster/access/team_credentials.h"
+#include "cluster/files/ownership.h"
 #include "common/file_mode.h"
 
 namespace dcfs {

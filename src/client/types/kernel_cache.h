@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/file_range.h"
+#include "cluster/files/file_range.h"
 #include "common/ids.h"
 #include "runtime/async/task.h"
 

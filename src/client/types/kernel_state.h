@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "client/types/file_types.h"
-#include "cluster/file_range.h"
+#include "cluster/files/file_range.h"
 
 namespace dcfs {
 

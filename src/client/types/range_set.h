@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <map>
 
-#include "cluster/file_range.h"
+#include "cluster/files/file_range.h"
 
 namespace dcfs::client {
 

@@ -1,6 +1,6 @@
 #include "client/upgrade/logged_map.h"
 
-#include "cluster/group_loader.h"
+#include "cluster/map/group_loader.h"
 
 namespace dcfs::client {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <set>
 #include "client/path/path_operations.h"
-#include "cluster/trash.h"
+#include "cluster/files/trash.h"
 
 namespace dcfs {
 

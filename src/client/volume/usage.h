@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/volumes.h"
+#include "cluster/files/volumes.h"
 
 namespace dcfs {
 

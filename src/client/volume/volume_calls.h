@@ -2,7 +2,7 @@
 
 #include <sys/statvfs.h>
 
-#include "cluster/volumes.h"
+#include "cluster/files/volumes.h"
 
 namespace dcfs {
 

@@ -1,6 +1,6 @@
 #include "client/write/write_pipeline.h"
 
-#include "cluster/attribute_changes.h"
+#include "cluster/files/attribute_changes.h"
 #include "common/inode_number.h"
 #include "common/log.h"
 #include "common/timeouts.h"

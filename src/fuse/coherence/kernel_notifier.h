@@ -4,13 +4,13 @@
 
 #include <set>
 
-#include "cluster/file_range.h"
+#include "cluster/files/file_range.h"
 #include "common/ids.h"
 #include "common/timeouts.h"
-#include "fuse/coherence/caller.h"
+#include "fuse/coherence/calls/caller.h"
 #include "fuse/coherence/inode_opener.h"
 #include "fuse/coherence/notifier_threads.h"
-#include "fuse/coherence/read_reply_delays.h"
+#include "fuse/coherence/sizes/read_reply_delays.h"
 
 namespace dcfs::fuse {
 

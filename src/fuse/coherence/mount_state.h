@@ -1,16 +1,16 @@
 #pragma once
 
-#include "fuse/coherence/anonymous_lookups.h"
-#include "fuse/coherence/caller.h"
-#include "fuse/coherence/directory_timeouts.h"
-#include "fuse/coherence/kernel_ownerships.h"
-#include "fuse/coherence/nested_mounts.h"
-#include "fuse/coherence/node_pruner.h"
-#include "fuse/coherence/page_cache.h"
-#include "fuse/coherence/raised_sizes.h"
-#include "fuse/coherence/rename_detector.h"
-#include "fuse/coherence/split_io_tracker.h"
-#include "fuse/coherence/truncation_guard.h"
+#include "fuse/coherence/calls/caller.h"
+#include "fuse/coherence/calls/split_io_tracker.h"
+#include "fuse/coherence/names/anonymous_lookups.h"
+#include "fuse/coherence/names/directory_timeouts.h"
+#include "fuse/coherence/names/kernel_ownerships.h"
+#include "fuse/coherence/names/nested_mounts.h"
+#include "fuse/coherence/names/node_pruner.h"
+#include "fuse/coherence/names/rename_detector.h"
+#include "fuse/coherence/pages/page_cache.h"
+#include "fuse/coherence/sizes/raised_sizes.h"
+#include "fuse/coherence/writes/truncation_guard.h"
 
 namespace dcfs::fuse {
 

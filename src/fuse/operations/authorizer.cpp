@@ -4,10 +4,10 @@
 
 #include <fstream>
 
-#include "cluster/ownership.h"
-#include "cluster/team_credentials.h"
+#include "cluster/access/team_credentials.h"
+#include "cluster/files/ownership.h"
 #include "common/file_mode.h"
-#include "fuse/coherence/call_classifier.h"
+#include "fuse/coherence/calls/call_classifier.h"
 #include "fuse/procfs/permission_calls.h"
 #include "fuse/procfs/thread_inspection.h"
 

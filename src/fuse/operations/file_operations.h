@@ -3,9 +3,9 @@
 #include <map>
 #include <set>
 
-#include "fuse/coherence/asynchronous_appends.h"
-#include "fuse/coherence/call_classifier.h"
-#include "fuse/coherence/mapped_buffers.h"
+#include "fuse/coherence/calls/call_classifier.h"
+#include "fuse/coherence/pages/mapped_buffers.h"
+#include "fuse/coherence/writes/asynchronous_appends.h"
 #include "fuse/operations/lock_operations.h"
 #include "fuse/operations/namespace_operations.h"
 #include "fuse/transport/channel.h"

@@ -5,7 +5,7 @@
 
 #include "client/file_system.h"
 #include "common/scope_exit.h"
-#include "fuse/coherence/caller.h"
+#include "fuse/coherence/calls/caller.h"
 #include "fuse/transport/request.h"
 #include "runtime/async/synchronization.h"
 

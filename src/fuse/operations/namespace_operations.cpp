@@ -5,10 +5,10 @@
 
 #include <cstdio>
 
-#include "cluster/ownership.h"
+#include "cluster/files/ownership.h"
 #include "common/inode_number.h"
-#include "fuse/coherence/call_classifier.h"
-#include "fuse/coherence/caller.h"
+#include "fuse/coherence/calls/call_classifier.h"
+#include "fuse/coherence/calls/caller.h"
 #include "fuse/operations/authorizer.h"
 #include "fuse/procfs/thread_inspection.h"
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "client/file_system.h"
-#include "fuse/coherence/directory_nodes.h"
-#include "fuse/coherence/link_removals.h"
 #include "fuse/coherence/mount_state.h"
+#include "fuse/coherence/names/directory_nodes.h"
+#include "fuse/coherence/names/link_removals.h"
 
 namespace dcfs::fuse {
 

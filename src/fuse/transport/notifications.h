@@ -7,7 +7,7 @@
 #include <span>
 #include <tuple>
 
-#include "cluster/file_range.h"
+#include "cluster/files/file_range.h"
 #include "common/ids.h"
 
 // Notifications to the kernel through a descriptor of /dev/fuse. They can block until the mount has answered a request.

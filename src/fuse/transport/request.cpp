@@ -3,7 +3,7 @@
 #include <climits>
 #include <vector>
 
-#include "cluster/team_credentials.h"
+#include "cluster/access/team_credentials.h"
 #include "fuse/procfs/thread_inspection.h"
 
 namespace dcfs::fuse {

@@ -11,7 +11,7 @@
 
 #include <array>
 
-#include "cluster/team_credentials.h"
+#include "cluster/access/team_credentials.h"
 #include "common/mount_privileges.h"
 #include "common/scope_exit.h"
 #include "fuse/procfs/thread_inspection.h"

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "cluster/data_router.h"
+#include "cluster/routing/data_router.h"
 #include "manager/audit/stripe_auditor.h"
 #include "manager/state/manager_state.h"
 

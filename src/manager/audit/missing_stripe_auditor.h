@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cluster/data_router.h"
+#include "cluster/routing/data_router.h"
 #include "codec/stripe_layout.h"
 #include "manager/audit/stripe_auditor.h"
 #include "proto/metadata.pb.h"

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "cluster/cluster_client.h"
-#include "cluster/data_router.h"
+#include "cluster/routing/data_router.h"
 #include "proto/storage.pb.h"
 
 namespace dcfs::manager {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/data_router.h"
+#include "cluster/routing/data_router.h"
 #include "manager/audit/pinned_stripe_audit.h"
 #include "manager/audit/stripe_lister.h"
 #include "manager/replicas/shard_statistics.h"

@@ -5,7 +5,7 @@
 #include <optional>
 #include <set>
 
-#include "cluster/client_identity.h"
+#include "cluster/access/client_identity.h"
 #include "common/units.h"
 #include "manager/clients/load_ranking.h"
 

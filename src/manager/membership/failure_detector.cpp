@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/listener_prober.h"
-#include "cluster/racks.h"
+#include "cluster/health/listener_prober.h"
+#include "cluster/map/racks.h"
 #include "runtime/async/executor.h"
 
 namespace dcfs::manager {

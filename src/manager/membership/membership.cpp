@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "cluster/generation.h"
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
+#include "cluster/recovery/generation.h"
 #include "manager/membership/mode_rules.h"
 #include "runtime/async/executor.h"
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/generation.h"
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
+#include "cluster/recovery/generation.h"
 
 namespace dcfs::manager {
 namespace {

@@ -4,7 +4,7 @@
 #include <set>
 #include <span>
 
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 
 namespace dcfs::manager {
 

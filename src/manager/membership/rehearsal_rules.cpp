@@ -1,6 +1,6 @@
 #include "manager/membership/rehearsal_rules.h"
 
-#include "cluster/lineage.h"
+#include "cluster/recovery/lineage.h"
 
 namespace dcfs::manager {
 

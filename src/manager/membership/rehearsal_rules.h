@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 #include "proto/manager.pb.h"
 
 namespace dcfs::manager {

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
-#include "cluster/generation.h"
-#include "cluster/witness_set.h"
+#include "cluster/recovery/generation.h"
+#include "cluster/recovery/witness_set.h"
 #include "common/timeouts.h"
 
 namespace dcfs::manager {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
 #include "manager/rebuild/move_rules.h"
 #include "manager/rebuild/task_rules.h"
 #include "manager/state/loss_tolerance.h"

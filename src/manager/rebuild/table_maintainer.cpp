@@ -14,7 +14,7 @@ constexpr double kMinTableFraction = 0.9;
 constexpr double kMaxTableFraction = 1.25;
 constexpr uint64_t kMinWritableGroupCount = 16;
 constexpr uint64_t kMinWritableMembershipsPerDrive = 4;
-constexpr size_t kSweepBatchSize = 16384;
+constexpr size_t kTableSweepBatchSize = 16384;
 constexpr Duration kSweepInterval = 5s;
 
 // The budget may count on any width up to that of the groups before a loss, which exceeds that of new groups after it.
@@ -118,7 +118,8 @@ uint64_t TableMaintainer::reopen_groups(uint64_t count, uint32_t width, StateUpd
   const int64_t max_slot_bytes = get_max_slot_bytes() / 2;
   uint64_t reopened_count = 0;
   GroupId id = view_.state.get_group_count();
-  for (size_t step = 0; step < kSweepBatchSize && id > 0 && reopened_count < count && !update.is_full(); ++step, --id) {
+  for (size_t step = 0; step < kTableSweepBatchSize && id > 0 && reopened_count < count && !update.is_full();
+       ++step, --id) {
     const GroupAssessment& assessment = view_.monitor.get_assessment(id);
     if (assessment.is_open || assessment.is_misplaced ||
         is_obsolete({assessment.width, assessment.parity_count}, width))
@@ -183,7 +184,7 @@ void TableMaintainer::close_groups(const GroupCounts& group_counts, const GroupC
   }
   next_sweep_time_ = get_time() + kSweepInterval;
   const int64_t max_slot_bytes = get_max_slot_bytes();
-  for (size_t count = 0; count < kSweepBatchSize && sweep_cursor_ > 0 && !update.is_full(); ++count) {
+  for (size_t count = 0; count < kTableSweepBatchSize && sweep_cursor_ > 0 && !update.is_full(); ++count) {
     const GroupId id = sweep_cursor_--;
     const GroupAssessment& assessment = view_.monitor.get_assessment(id);
     if (!assessment.is_open || update.has_group(id)) continue;

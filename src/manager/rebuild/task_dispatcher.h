@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/data_router.h"
+#include "cluster/routing/data_router.h"
 #include "manager/state/task_sink.h"
 #include "runtime/rpc/rpc.h"
 

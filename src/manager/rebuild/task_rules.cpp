@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 
 namespace dcfs::manager {
 namespace {

@@ -1,6 +1,6 @@
 #include "manager/replicas/leader_spreader.h"
 
-#include "cluster/route.h"
+#include "cluster/routing/route.h"
 #include "common/timeouts.h"
 #include "manager/replicas/replica_selection.h"
 #include "proto/rpc.pb.h"

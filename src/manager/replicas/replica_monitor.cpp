@@ -1,6 +1,6 @@
 #include "manager/replicas/replica_monitor.h"
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "manager/replicas/replica_selection.h"
 #include "runtime/async/executor.h"
 

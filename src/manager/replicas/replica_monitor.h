@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 #include "proto/manager.pb.h"
 
 namespace dcfs::manager {

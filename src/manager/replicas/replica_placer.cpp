@@ -1,6 +1,6 @@
 #include "manager/replicas/replica_placer.h"
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/log.h"
 #include "manager/replicas/replica_selection.h"
 #include "placement/table_shape.h"

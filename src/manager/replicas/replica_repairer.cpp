@@ -2,7 +2,7 @@
 
 #include <tuple>
 
-#include "cluster/data_router.h"
+#include "cluster/routing/data_router.h"
 #include "manager/replicas/replica_selection.h"
 
 namespace dcfs::manager {

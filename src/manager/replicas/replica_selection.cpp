@@ -3,7 +3,7 @@
 #include <set>
 #include <tuple>
 
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
 #include "runtime/async/executor.h"
 
 namespace dcfs::manager {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
 
 namespace dcfs::manager {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
 
 namespace dcfs::manager {
 namespace {

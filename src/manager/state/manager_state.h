@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 #include "kv/key_value_store.h"
 #include "proto/manager_state.pb.h"
 

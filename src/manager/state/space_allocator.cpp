@@ -5,7 +5,7 @@
 #include <limits>
 #include <ranges>
 
-#include "cluster/slot_retention.h"
+#include "cluster/map/slot_retention.h"
 #include "common/sparse_space_limits.h"
 #include "runtime/async/executor.h"
 

@@ -15,7 +15,7 @@ constexpr uint64_t kAnticipatedClientCount = 4;
 constexpr double kUrgentCopyShare = 0.5;
 constexpr double kRoutineCopyShare = 0.25;
 
-constexpr uint64_t subtract_saturating(double left, double right) { return std::max(0.0, left - right); }
+constexpr uint64_t subtract_clamped(double left, double right) { return std::max(0.0, left - right); }
 
 }  // namespace
 
@@ -37,7 +37,7 @@ void SpaceLedger::record_stored_bytes(uint64_t bytes) {
 // Most silent clients have crashed. The buffered writes of those that return can use the placement margin.
 uint64_t SpaceLedger::get_reserved_bytes() const {
   return credit_bytes_ + recently_stored_bytes_ +
-         subtract_saturating(silent_credit_bytes_, kPlacementMargin * free_space_.capacity_bytes);
+         subtract_clamped(silent_credit_bytes_, kPlacementMargin * free_space_.capacity_bytes);
 }
 
 uint64_t SpaceLedger::sum_buffered_bytes() const {
@@ -95,14 +95,14 @@ void SpaceLedger::record_blocked_write(const Request& request) {
 }
 
 void SpaceLedger::grant_write(const Request& request, uint64_t held_bytes, AcquireSpaceCredit::Response& response) {
-  const uint64_t unreserved_bytes = subtract_saturating(
+  const uint64_t unreserved_bytes = subtract_clamped(
       std::min(free_space_.get_creditable_bytes(), free_space_.drive_bytes - temporary_bytes_), get_reserved_bytes());
-  uint64_t available_bytes = subtract_saturating(unreserved_bytes, held_bytes);
+  uint64_t available_bytes = subtract_clamped(unreserved_bytes, held_bytes);
   // The credit that the previous leader granted may take all free space, so only the margin is certain.
   const bool is_early = get_time() < declaration_deadline_;
   if (is_early) {
-    available_bytes = std::min(
-        available_bytes, subtract_saturating(kPlacementMargin * free_space_.capacity_bytes, early_granted_bytes_));
+    available_bytes = std::min(available_bytes,
+                               subtract_clamped(kPlacementMargin * free_space_.capacity_bytes, early_granted_bytes_));
   }
   const uint64_t share_bytes = unreserved_bytes / (credits_.size() + kAnticipatedClientCount);
   // A mount keeps the reservation for its writable pages until it may have no spare credit.
@@ -110,7 +110,7 @@ void SpaceLedger::grant_write(const Request& request, uint64_t held_bytes, Acqui
   std::optional<BlockedWrite>& oldest = oldest_blocked_write_;
   if (oldest && (oldest->client_id == request.client_id() || get_time() >= oldest->expiry_time)) oldest.reset();
   // Otherwise its smaller requests would keep taking what it has released.
-  if (oldest && must_release) available_bytes = subtract_saturating(available_bytes, oldest->needed_bytes);
+  if (oldest && must_release) available_bytes = subtract_clamped(available_bytes, oldest->needed_bytes);
   // Waiting clients that each got too little could use none of it.
   if (available_bytes >= request.needed_bytes()) {
     response.set_granted_bytes(std::min(request.requested_bytes(), available_bytes));

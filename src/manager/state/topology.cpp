@@ -4,7 +4,7 @@
 #include <ranges>
 #include <set>
 
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
 #include "placement/table_shape.h"
 
 namespace dcfs::manager {

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "cluster/cluster_client.h"
-#include "cluster/data_router.h"
+#include "cluster/routing/data_router.h"
 #include "metadata/leader/tables/claim_table.h"
 #include "metadata/leader/tables/inode_placer.h"
 #include "metadata/leader/tables/keyed_mutex.h"

@@ -1,6 +1,6 @@
 #include "metadata/leader/recovery_rules.h"
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 
 namespace dcfs::metadata {
 namespace {

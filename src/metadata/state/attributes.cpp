@@ -1,7 +1,7 @@
 #include "metadata/state/attributes.h"
 
-#include "cluster/attribute_changes.h"
-#include "cluster/ownership.h"
+#include "cluster/files/attribute_changes.h"
+#include "cluster/files/ownership.h"
 #include "common/file_mode.h"
 #include "metadata/state/extents.h"
 

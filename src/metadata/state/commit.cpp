@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/attribute_changes.h"
+#include "cluster/files/attribute_changes.h"
 #include "codec/stripe_layout.h"
 #include "metadata/state/attributes.h"
 #include "metadata/state/extents.h"

@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "cluster/ownership.h"
-#include "cluster/volumes.h"
+#include "cluster/files/ownership.h"
+#include "cluster/files/volumes.h"
 #include "metadata/state/commit.h"
 #include "metadata/state/write_leases.h"
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "cluster/volumes.h"
+#include "cluster/files/volumes.h"
 #include "metadata/state/stripes.h"
 
 namespace dcfs::metadata {

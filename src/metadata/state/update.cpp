@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <vector>
-#include "cluster/volumes.h"
+#include "cluster/files/volumes.h"
 #include "metadata/state/volumes.h"
 
 namespace dcfs::metadata {

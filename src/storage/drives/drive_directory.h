@@ -6,7 +6,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 
 namespace dcfs::storage {
 

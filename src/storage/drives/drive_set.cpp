@@ -1,6 +1,6 @@
 #include "storage/drives/drive_set.h"
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "proto/recovery.pb.h"

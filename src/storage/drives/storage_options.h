@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 #include "common/commit_marks.h"
 #include "common/ids.h"
 #include "drive/block_device.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/restore_marks.h"
+#include "cluster/recovery/restore_marks.h"
 #include "drive/piece_types.h"
 
 namespace dcfs::storage {

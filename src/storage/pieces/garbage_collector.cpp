@@ -1,6 +1,6 @@
 #include "storage/pieces/garbage_collector.h"
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "storage/pieces/stripe_resolver.h"

@@ -1,6 +1,6 @@
 #include "storage/pieces/inventory_client.h"
 
-#include "cluster/drive_call.h"
+#include "cluster/routing/drive_call.h"
 
 namespace dcfs::storage {
 namespace {

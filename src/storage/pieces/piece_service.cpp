@@ -3,8 +3,8 @@
 #include <bit>
 #include <functional>
 
-#include "cluster/generation.h"
-#include "cluster/witness_set.h"
+#include "cluster/recovery/generation.h"
+#include "cluster/recovery/witness_set.h"
 #include "common/timeouts.h"
 
 namespace dcfs::storage {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/stripe_tokens.h"
-#include "cluster/team_credentials.h"
+#include "cluster/access/stripe_tokens.h"
+#include "cluster/access/team_credentials.h"
 #include "storage/drive_thread.h"
 #include "storage/drives/drive_budget.h"
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/generation.h"
-#include "cluster/slot_retention.h"
+#include "cluster/map/slot_retention.h"
+#include "cluster/recovery/generation.h"
 #include "common/log.h"
 
 namespace dcfs::storage {

@@ -3,7 +3,7 @@
 #include <map>
 #include <span>
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 

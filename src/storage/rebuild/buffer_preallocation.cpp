@@ -13,7 +13,7 @@ constexpr uint64_t kBaseStripeCount = 3;
 constexpr uint64_t kMaxPreallocatedBytes = 512 * kMiB;
 constexpr Duration kCheckInterval = 1s;
 // After the grace period. It covers the rebuild of a full server.
-constexpr Duration kRetentionTime = 10min;
+constexpr Duration kBufferRetentionTime = 10min;
 
 bool has_down_server(const ClusterMap& map) {
   return std::ranges::any_of(map.get_servers().get_records(), [](const auto& entry) {
@@ -32,7 +32,7 @@ Task<> preallocate_rebuild_buffers(ClusterClient& cluster, size_t drive_count) {
     const std::shared_ptr<void> retention = retain_buffer_memory(size);
     co_await run_blocking([size] { populate_buffer_memory(size); });
     while (has_down_server(map)) co_await sleep_for(kCheckInterval);
-    co_await sleep_for(kRetentionTime);
+    co_await sleep_for(kBufferRetentionTime);
   }
 }
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "cluster/drive_call.h"
+#include "cluster/routing/drive_call.h"
 #include "common/timeouts.h"
 #include "storage/drives/map_queries.h"
 #include "storage/pieces/stripe_resolver.h"

@@ -1,6 +1,6 @@
 #include "storage/rebuild/piece_repairer.h"
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "codec/partial_stripe.h"
 #include "common/log.h"
 #include "storage/drives/map_queries.h"

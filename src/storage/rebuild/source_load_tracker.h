@@ -6,7 +6,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "cluster/drive_prober.h"
+#include "cluster/health/drive_prober.h"
 
 namespace dcfs::storage {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/drive_call.h"
+#include "cluster/routing/drive_call.h"
 #include "codec/partial_stripe.h"
 #include "common/log.h"
 #include "common/timeouts.h"
@@ -24,7 +24,7 @@ constexpr Duration kSourceCheckInterval = timeouts::kStallTimeout;
 constexpr int kSlowSourceFactor = 2;
 // If more drives are that slow at once, the cause is a link or the clients' load, and further reads would add to it.
 constexpr size_t kMaxSlowDriveCount = 4;
-constexpr Duration kReportTimeout = 1s;
+constexpr Duration kCorruptionReportTimeout = 1s;
 
 // A repair waits for all of its sources, so it is not used if one has a far longer wait than the others.
 constexpr double kRepairWaitFactor = 3;
@@ -302,7 +302,7 @@ Task<> StripeFetch::report_corruption(PieceSource source, Status error) {
   *piece.mutable_stripe()->mutable_layout() = serialize_layout(request_.layout);
   piece.set_piece_index(source.piece_index);
   std::ignore = co_await call_drive<proto::VerifyPieces>(cluster_, source.drive, std::move(request), {},
-                                                         {kReportTimeout, request_.traffic_class});
+                                                         {kCorruptionReportTimeout, request_.traffic_class});
 }
 
 size_t StripeFetch::count_bypassed_sources() {

@@ -4,7 +4,7 @@
 #include <bit>
 #include <set>
 
-#include "cluster/witness_set.h"
+#include "cluster/recovery/witness_set.h"
 #include "storage/pieces/stripe_resolver.h"
 
 namespace dcfs::storage {

@@ -5,7 +5,7 @@
 namespace dcfs {
 namespace {
 
-constexpr uint64_t kDriveSize = 8 * kMiB;
+constexpr uint64_t kSalvagedDriveSize = 8 * kMiB;
 
 // A piece with valid checksums. Those of every third one are in a block of their own.
 struct ValidPiece {
@@ -46,7 +46,7 @@ void close_store(SimulatedStore& store) {
 }
 
 TEST(JournalSalvage, OneWrongByteAnywhereInABlockLosesNoPiece) {
-  SimulatedStore store(kDriveSize);
+  SimulatedStore store(kSalvagedDriveSize);
   for (StripeId stripe = 0; stripe < 3; ++stripe) ASSERT_TRUE(is_success(store.run(write_valid_piece(*store, stripe))));
   close_store(store);
   const SimulatedDrive snapshot = store.drive;
@@ -69,7 +69,7 @@ TEST(JournalSalvage, OneWrongByteAnywhereInABlockLosesNoPiece) {
 }
 
 TEST(JournalSalvage, TwoWrongBytesNeverGiveAPieceAnotherKeyOrLayout) {
-  SimulatedStore store(kDriveSize);
+  SimulatedStore store(kSalvagedDriveSize);
   ASSERT_TRUE(is_success(store.run(write_valid_piece(*store, 0))));
   close_store(store);
   const SimulatedDrive snapshot = store.drive;
@@ -87,7 +87,7 @@ TEST(JournalSalvage, TwoWrongBytesNeverGiveAPieceAnotherKeyOrLayout) {
 }
 
 TEST(JournalSalvage, APieceWhoseDeletionIsLostYieldsToTheOneThatHasItsBlocks) {
-  SimulatedStore store(kDriveSize);
+  SimulatedStore store(kSalvagedDriveSize);
   ASSERT_TRUE(is_success(store.run(write_valid_piece(*store, 0))));
   ASSERT_TRUE(is_success(store.run(store->delete_pieces({ValidPiece(0).key}))));
   ASSERT_TRUE(is_success(store.run(write_valid_piece(*store, 1))));
@@ -99,7 +99,7 @@ TEST(JournalSalvage, APieceWhoseDeletionIsLostYieldsToTheOneThatHasItsBlocks) {
 }
 
 TEST(JournalSalvage, AJournalThatIsUnreadableForAWhileLosesNothing) {
-  SimulatedStore store(kDriveSize);
+  SimulatedStore store(kSalvagedDriveSize);
   for (StripeId stripe = 0; stripe < 3; ++stripe) ASSERT_TRUE(is_success(store.run(write_valid_piece(*store, stripe))));
   close_store(store);
   for (uint64_t position = 0; position < store.geometry.journal_block_count; ++position) {
@@ -111,7 +111,7 @@ TEST(JournalSalvage, AJournalThatIsUnreadableForAWhileLosesNothing) {
 // The burst consists of `length` reads from read number `first`. One block also has a wrong byte, and is salvaged.
 TEST(JournalSalvage, ABurstOfReadErrorsDuringAReplayLosesNothing) {
   constexpr StripeId kStripeCount = 40;
-  SimulatedStore store(kDriveSize);
+  SimulatedStore store(kSalvagedDriveSize);
   for (StripeId stripe = 0; stripe < kStripeCount; ++stripe)
     ASSERT_TRUE(is_success(store.run(write_valid_piece(*store, stripe))));
   close_store(store);
@@ -138,7 +138,7 @@ TEST(JournalSalvage, ABurstOfReadErrorsDuringAReplayLosesNothing) {
 // In each opening other journal blocks are unreadable, and a crash can come before the tail has passed them.
 TEST(JournalSalvage, BlocksThatAreUnreadableInOneOpeningCostNoOtherPieceInTheNext) {
   for (uint64_t seed = 0; seed < 100; ++seed) {
-    SimulatedStore store(kDriveSize, seed);
+    SimulatedStore store(kSalvagedDriveSize, seed);
     std::mt19937_64 random(seed);
     std::set<StripeId> stripes;
     StripeId next_stripe = 0;
@@ -168,7 +168,7 @@ TEST(JournalSalvage, BlocksThatAreUnreadableInOneOpeningCostNoOtherPieceInTheNex
 }
 
 TEST(JournalSalvage, TheCommitAfterALastBlockThatIsUnreadableInOneOpeningSurvivesACrash) {
-  SimulatedStore store(kDriveSize);
+  SimulatedStore store(kSalvagedDriveSize);
   // The first step of the compaction finds no live record, so the commit directly follows the unreadable block.
   for (StripeId stripe = 0; stripe < 10; ++stripe) {
     ASSERT_TRUE(is_success(store.run(write_valid_piece(*store, stripe))));
@@ -187,7 +187,7 @@ TEST(JournalSalvage, TheCommitAfterALastBlockThatIsUnreadableInOneOpeningSurvive
 
 TEST(JournalSalvage, DamageBesideTheRecordsLosesNoPieceThroughDeletionsAndPowerLosses) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
-    SimulatedStore store(kDriveSize, seed);
+    SimulatedStore store(kSalvagedDriveSize, seed);
     std::mt19937_64 random(seed);
     std::set<StripeId> stripes;
     StripeId next_stripe = 0;

@@ -2,7 +2,7 @@
 #include <linux/aio_abi.h>
 #include <sys/syscall.h>
 
-#include "fuse/coherence/asynchronous_appends.h"
+#include "fuse/coherence/writes/asynchronous_appends.h"
 #include "simulation/fuse/fake_caller_inspector.h"
 
 namespace dcfs::fuse {

@@ -1,7 +1,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
-#include "fuse/coherence/truncation_guard.h"
+#include "fuse/coherence/writes/truncation_guard.h"
 #include "simulation/fuse/fake_caller_inspector.h"
 
 namespace dcfs::fuse {

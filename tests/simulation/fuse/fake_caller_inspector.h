@@ -9,7 +9,7 @@
 #include <sstream>
 
 #include "common/inode_number.h"
-#include "fuse/coherence/call_classifier.h"
+#include "fuse/coherence/calls/call_classifier.h"
 #include "fuse/procfs/caller_inspector.h"
 #include "simulation/simulator.h"
 

@@ -1,7 +1,7 @@
 #include <fcntl.h>
 
 #include "client/upgrade/restart_log.h"
-#include "fuse/coherence/caller.h"
+#include "fuse/coherence/calls/caller.h"
 #include "simulation/fuse/fake_caller_inspector.h"
 
 namespace dcfs::fuse {

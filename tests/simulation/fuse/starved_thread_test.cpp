@@ -1,5 +1,5 @@
-#include "fuse/coherence/call_end_detector.h"
-#include "fuse/coherence/padded_pages.h"
+#include "fuse/coherence/calls/call_end_detector.h"
+#include "fuse/coherence/sizes/padded_pages.h"
 #include "simulation/fuse/fake_caller_inspector.h"
 
 namespace dcfs::fuse {

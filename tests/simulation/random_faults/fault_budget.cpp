@@ -1,8 +1,8 @@
 #include "simulation/random_faults/fault_budget.h"
 
 #include "admin/bootstrap.h"
-#include "admin/file_system_check.h"
-#include "cluster/racks.h"
+#include "admin/check/file_system_check.h"
+#include "cluster/map/racks.h"
 #include "common/log.h"
 
 namespace dcfs::faults {

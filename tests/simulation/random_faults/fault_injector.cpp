@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 

@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
 #include "simulation/random_faults/fault_injector.h"
 
 namespace dcfs::faults {

@@ -1,10 +1,10 @@
 #include "simulation/random_faults/simulation_run.h"
 
-#include "admin/file_system_check.h"
+#include "admin/check/file_system_check.h"
 #include "admin/service_modes.h"
-#include "admin/upgrade.h"
+#include "admin/upgrade/upgrade.h"
 #include "bench/history/history_checker.h"
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
 #include "codec/stripe_layout.h"
 #include "placement/rack_set.h"
 #include "server/server_config.h"

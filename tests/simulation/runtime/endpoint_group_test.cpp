@@ -12,7 +12,7 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr auto kAddress = "server:1";
+constexpr auto kGroupAddress = "server:1";
 constexpr size_t kThreadCount = 3;
 
 struct Observations {
@@ -42,7 +42,7 @@ struct Server {
   Server(SimulatedProcess& process, Observations& observations)
       : transport(process.create_transport(Role::kServer)),
         endpoints(endpoint, process.get_other_threads(kThreadCount - 1)) {
-    EXPECT_TRUE(endpoint.listen(kAddress).is_ok());
+    EXPECT_TRUE(endpoint.listen(kGroupAddress).is_ok());
     for (size_t index = 0; index < kThreadCount; ++index) {
       services.emplace_back(endpoints.get_executor(index), endpoints.get_endpoint(index), index, observations);
     }
@@ -79,7 +79,7 @@ class EndpointGroupTest : public testing::Test {
     append_zeros(payload, workload.payload_size);
     std::vector<Task<Result<Reply<Echo>>>> calls;
     while (calls.size() < workload.calls_per_connection) {
-      calls.push_back(endpoint.call_with_payload<Echo>(kAddress, Echo::make_request(workload.text), payload,
+      calls.push_back(endpoint.call_with_payload<Echo>(kGroupAddress, Echo::make_request(workload.text), payload,
                                                        {10s, workload.traffic_class}));
     }
     for (const auto& reply : co_await when_all(std::move(calls))) EXPECT_EQ(reply.get_code(), workload.expected_code);

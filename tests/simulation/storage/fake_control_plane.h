@@ -4,7 +4,7 @@
 #include <memory>
 #include <set>
 
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 #include "drive/piece_store.h"
 #include "proto/manager.pb.h"
 #include "proto/metadata.pb.h"

@@ -1,4 +1,4 @@
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 
 #include <gtest/gtest.h>
 

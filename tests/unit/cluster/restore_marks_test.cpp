@@ -1,4 +1,4 @@
-#include "cluster/restore_marks.h"
+#include "cluster/recovery/restore_marks.h"
 
 #include <gtest/gtest.h>
 

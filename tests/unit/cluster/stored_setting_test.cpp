@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 
 namespace dcfs {
 namespace {

@@ -9,7 +9,7 @@
 namespace dcfs {
 namespace {
 
-constexpr StripeId kStripe = 77;
+constexpr StripeId kClayStripe = 77;
 constexpr uint32_t kPieceCount = 10;
 constexpr PieceMask kAllPieces = make_piece_mask(kPieceCount);
 constexpr uint32_t kCodewordSize = kClayDepth * kBlockSize;
@@ -36,7 +36,7 @@ struct ClayStripe {
     std::mt19937_64 random(seed);
     const Buffer data = Buffer::allocate(layout.get_capacity());
     for (uint8_t& byte : data.get_span()) byte = random();
-    for (const EncodedPiece& piece : encode_stripe(kStripe, layout, {data})) {
+    for (const EncodedPiece& piece : encode_stripe(kClayStripe, layout, {data})) {
       pieces.push_back({static_cast<uint32_t>(pieces.size()), 0, flatten_chain(piece.data), piece.checksums});
     }
   }
@@ -59,7 +59,7 @@ struct ClayStripe {
     EXPECT_EQ(find_sufficient_sources(layout, required, targets), sources);
     std::vector<PieceRange> ranges;
     for (const uint32_t index : list_pieces(get_piece_mask(required))) {
-      EXPECT_TRUE(verify_piece_range(kStripe, layout, ranges.emplace_back(read(index, required[index]))).is_ok());
+      EXPECT_TRUE(verify_piece_range(kClayStripe, layout, ranges.emplace_back(read(index, required[index]))).is_ok());
     }
     return ranges;
   }
@@ -69,7 +69,7 @@ struct ClayStripe {
     StripeBlocks targets(pieces.size());
     for (const uint32_t index : list_pieces(target_pieces)) targets[index] = blocks;
     const std::vector<PieceRange> ranges = read_sources(sources, targets);
-    const auto results = reconstruct_blocks(kStripe, layout, ranges, sources, targets);
+    const auto results = reconstruct_blocks(kClayStripe, layout, ranges, sources, targets);
     EXPECT_EQ(results->size(), std::popcount(target_pieces));
     for (const PieceRange& result : *results) {
       const PieceRange expected = read(result.piece_index, blocks);
@@ -158,7 +158,7 @@ TEST(ClayCodec, RepairDetectsADamagedChecksumOfAnOmittedBlock) {
     ASSERT_TRUE(ranges.back().omitted[kClayDepth - 1]);
     ranges.back().checksums[(kClayDepth - 1) * stripe.layout.get_checksum_stride(9) + 4] ^= 1;
     for (PieceRange& range : std::span(ranges).first(8)) range = stripe.pieces[range.piece_index];
-    EXPECT_EQ(reconstruct_blocks(kStripe, stripe.layout, ranges, kAllPieces ^ 1U << lost, targets).get_code(),
+    EXPECT_EQ(reconstruct_blocks(kClayStripe, stripe.layout, ranges, kAllPieces ^ 1U << lost, targets).get_code(),
               ErrorCode::kCorruption);
   }
 }

@@ -7,7 +7,7 @@
 namespace dcfs {
 namespace {
 
-constexpr StripeId kStripe = 5;
+constexpr StripeId kPartialStripe = 5;
 constexpr uint32_t kBlockCount = 2 * kClayDepth;
 
 class PartialStripeTest : public testing::TestWithParam<CodecId> {
@@ -15,14 +15,14 @@ class PartialStripeTest : public testing::TestWithParam<CodecId> {
   PartialStripeTest() {
     const Buffer data = Buffer::allocate(layout.get_capacity());
     for (uint8_t& byte : data.get_span()) byte = random();
-    for (const EncodedPiece& piece : encode_stripe(kStripe, layout, {data})) {
+    for (const EncodedPiece& piece : encode_stripe(kPartialStripe, layout, {data})) {
       pieces.push_back({static_cast<uint32_t>(pieces.size()), 0, flatten_chain(piece.data), piece.checksums});
     }
   }
 
   // Returns whether every piece is restored after the `damage`. What is restored must be right.
   bool restore_pieces(const StripeBlocks& damage) {
-    PartialStripe stripe(kStripe, layout);
+    PartialStripe stripe(kPartialStripe, layout);
     StripeBlocks intact_blocks;
     for (PieceRange piece : pieces) {
       piece.data = Buffer::copy_from(piece.data.get_span());
@@ -35,7 +35,7 @@ class PartialStripeTest : public testing::TestWithParam<CodecId> {
         }
       }
       stripe.add_range(piece);
-      intact_blocks.push_back(find_intact_blocks(kStripe, layout, piece));
+      intact_blocks.push_back(find_intact_blocks(kPartialStripe, layout, piece));
     }
     for (uint32_t block = 0; block < kBlockCount; block += layout.get_codeword_depth()) {
       EXPECT_EQ(stripe.restore_codeword(block).get_message(), "");

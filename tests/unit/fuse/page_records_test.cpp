@@ -1,4 +1,4 @@
-#include "fuse/coherence/page_records.h"
+#include "fuse/coherence/pages/page_records.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fuse/coherence/rename_detector.h"
+#include "fuse/coherence/names/rename_detector.h"
 
 #include <gtest/gtest.h>
 

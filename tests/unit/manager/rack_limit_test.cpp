@@ -2,8 +2,8 @@
 
 #include <random>
 
-#include "cluster/racks.h"
-#include "cluster/witness_set.h"
+#include "cluster/map/racks.h"
+#include "cluster/recovery/witness_set.h"
 #include "projection/model_cluster.h"
 
 namespace dcfs::manager {

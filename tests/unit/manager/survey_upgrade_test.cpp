@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "kv/memory_store.h"
 #include "manager/controller.h"
 #include "simulation/simulator.h"

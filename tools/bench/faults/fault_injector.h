@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "admin/file_system_check.h"
-#include "admin/status_report.h"
+#include "admin/check/file_system_check.h"
+#include "admin/status/status_report.h"
 #include "bench/faults/mount_control.h"
 #include "bench/faults/server_faults.h"
 #include "client/client_runtime.h"

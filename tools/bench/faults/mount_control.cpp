@@ -7,7 +7,7 @@
 #include <regex>
 #include <thread>
 
-#include "admin/mount_process.h"
+#include "admin/local/mount_process.h"
 
 namespace dcfs::bench {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "admin/background_process.h"
+#include "admin/local/background_process.h"
 #include "bench/faults/fault_log.h"
 #include "bench/file_set.h"
 

@@ -3,7 +3,7 @@
 #include <mutex>
 #include <span>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 #include "bench/faults/fault_log.h"
 #include "bench/faults/random_source.h"
 #include "bench/run_state.h"

@@ -5,7 +5,7 @@
 #include <thread>
 #include <vector>
 
-#include "admin/background_process.h"
+#include "admin/local/background_process.h"
 #include "bench/full_server/scenario.h"
 
 namespace dcfs::bench::full_server {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "bench/full_server/scenario.h"
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 #include "proto/storage.pb.h"
 
 namespace dcfs::bench::full_server {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "admin/local_cluster.h"
+#include "admin/local/local_cluster.h"
 
 namespace dcfs::bench {
 

@@ -1,8 +1,8 @@
 #include <sys/stat.h>
 
-#include "cluster/attribute_changes.h"
-#include "cluster/file_size.h"
-#include "cluster/ownership.h"
+#include "cluster/files/attribute_changes.h"
+#include "cluster/files/file_size.h"
+#include "cluster/files/ownership.h"
 #include "common/file_mode.h"
 #include "metadata/leader/access/team_access.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "cluster/stripe_tokens.h"
-#include "cluster/team_credentials.h"
+#include "cluster/access/stripe_tokens.h"
+#include "cluster/access/team_credentials.h"
 #include "metadata/leader/access/root_squash.h"
 #include "metadata/leader/leadership.h"
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/racks.h"
+#include "cluster/map/racks.h"
 #include "metadata/state/extents.h"
 #include "placement/space.h"
 

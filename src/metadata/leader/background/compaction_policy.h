@@ -3,7 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 #include "codec/stripe_layout.h"
 #include "metadata/range.h"
 #include "metadata/state/schema.h"

@@ -1,6 +1,6 @@
 #include "metadata/leader/background/compactor.h"
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/inode_number.h"
 #include "common/log.h"
 #include "common/timeouts.h"

@@ -1,7 +1,7 @@
 #include "metadata/leader/background/copy_budget.h"
 
-#include "cluster/backup_time.h"
-#include "cluster/generation.h"
+#include "cluster/recovery/backup_time.h"
+#include "cluster/recovery/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "metadata/leader/handlers/handlers.h"

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/timeouts.h"
 #include "metadata/leader/prefetch.h"
 #include "proto/storage.pb.h"

@@ -4,7 +4,7 @@
 #include <ranges>
 #include <unordered_set>
 
-#include "cluster/team_credentials.h"
+#include "cluster/access/team_credentials.h"
 #include "common/timeouts.h"
 #include "metadata/leader/background/deletion_sender.h"
 #include "metadata/leader/open_stripe_ids.h"

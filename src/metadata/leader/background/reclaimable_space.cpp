@@ -1,6 +1,6 @@
 #include "metadata/leader/background/reclaimable_space.h"
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "metadata/leader/background/compaction_policy.h"
 #include "placement/space.h"
 

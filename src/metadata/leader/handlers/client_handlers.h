@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/client_identity.h"
+#include "cluster/access/client_identity.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "proto/client_eviction.pb.h"
 

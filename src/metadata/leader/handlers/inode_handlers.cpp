@@ -1,5 +1,5 @@
-#include "cluster/attribute_changes.h"
-#include "cluster/ownership.h"
+#include "cluster/files/attribute_changes.h"
+#include "cluster/files/ownership.h"
 #include "common/timeouts.h"
 #include "metadata/leader/access/root_squash.h"
 #include "metadata/leader/handlers/handlers.h"

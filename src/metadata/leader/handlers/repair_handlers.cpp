@@ -1,4 +1,4 @@
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/timeouts.h"
 #include "metadata/leader/handlers/coordinator.h"
 #include "metadata/leader/handlers/handlers.h"

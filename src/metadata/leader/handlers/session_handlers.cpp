@@ -1,7 +1,7 @@
 #include <bit>
 
-#include "cluster/generation.h"
-#include "cluster/lineage_succession.h"
+#include "cluster/recovery/generation.h"
+#include "cluster/recovery/lineage_succession.h"
 #include "common/timeouts.h"
 #include "metadata/leader/client_levels.h"
 #include "metadata/leader/handlers/client_handlers.h"

@@ -1,6 +1,6 @@
 #include "metadata/leader/tables/inode_placer.h"
 
-#include "cluster/volumes.h"
+#include "cluster/files/volumes.h"
 #include "common/timeouts.h"
 
 namespace dcfs::metadata {

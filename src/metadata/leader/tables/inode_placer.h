@@ -5,7 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "cluster/cluster_map.h"
+#include "cluster/map/cluster_map.h"
 #include "metadata/leader/tables/write_lease_table.h"
 
 namespace dcfs::metadata {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "cluster/team_credentials.h"
+#include "cluster/access/team_credentials.h"
 #include "common/timeouts.h"
 
 namespace dcfs::metadata {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "cluster/cluster_client.h"
-#include "cluster/stall_detector.h"
+#include "cluster/health/stall_detector.h"
 #include "common/ids.h"
 #include "metadata/leader/tables/late_session_tracker.h"
 #include "metadata/leader/tables/relay_table.h"

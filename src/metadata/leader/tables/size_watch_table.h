@@ -4,7 +4,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "cluster/file_size.h"
+#include "cluster/files/file_size.h"
 #include "metadata/leader/tables/read_lease_table.h"
 
 namespace dcfs::metadata {

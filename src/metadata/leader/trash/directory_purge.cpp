@@ -1,6 +1,6 @@
 #include <sys/stat.h>
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "metadata/leader/handlers/coordinator.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/handlers/participant.h"

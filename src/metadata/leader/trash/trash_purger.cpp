@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "metadata/leader/handlers/coordinator.h"

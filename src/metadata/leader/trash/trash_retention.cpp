@@ -16,7 +16,7 @@ constexpr Feature kRetentionClock{5};
 
 constexpr Duration kMinLoggingInterval = 1s;
 constexpr Duration kMaxLoggingInterval = 1min;
-constexpr int kMaxEntriesPerPage = 256;
+constexpr int kMaxScannedEntriesPerPage = 256;
 
 // A change of the leader lengthens the retention by up to this interval.
 Duration choose_logging_interval(const VolumeTable& volumes) {
@@ -93,7 +93,7 @@ Response<RestartTrashRetention> handle_request(Leadership& leadership, const Res
   }
   RestartTrashRetention::Response response;
   std::string name = request.after_name();
-  while (response.entries_size() < kMaxEntriesPerPage) {
+  while (response.entries_size() < kMaxScannedEntriesPerPage) {
     const auto entry = trash.get_entries().upper_bound(name);
     if (entry == trash.get_entries().end()) break;
     name = entry->first;

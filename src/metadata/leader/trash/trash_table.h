@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/trash.h"
+#include "cluster/files/trash.h"
 
 namespace dcfs::metadata {
 

@@ -2,16 +2,16 @@
 #include <deque>
 #include <set>
 
-#include "cluster/group_loader.h"
+#include "cluster/map/group_loader.h"
 #include "simulation/system/support/fault_fixture.h"
 
 namespace dcfs {
 namespace {
 
-constexpr size_t kStripeSize = 128 * kKiB;
+constexpr size_t kPartialMapStripeSize = 128 * kKiB;
 constexpr Duration kMapTimeout = 4s;
 
-SimulatedClusterOptions make_options(GroupId initial_group_count) {
+SimulatedClusterOptions make_partial_map_options(GroupId initial_group_count) {
   SimulatedClusterOptions options = make_small_stripe_options(1);
   options.drives_per_server = 2;
   options.drive_size = 4 * kGiB;
@@ -28,7 +28,7 @@ class PartialMapTest : public testing::Test {
   PartialMapTest() {
     cluster_.run_for(5s);
     // Each writer starts at a random group.
-    for (int count = 0; count < 8; ++count) cluster_.write_files(1, 2 * kStripeSize);
+    for (int count = 0; count < 8; ++count) cluster_.write_files(1, 2 * kPartialMapStripeSize);
   }
 
   void expect_readable_files(TestClient& client) {
@@ -50,7 +50,7 @@ class PartialMapTest : public testing::Test {
       ASSERT_EQ(get_groups(client).find(id)->SerializeAsString(), group.SerializeAsString()) << "group " << id;
   }
 
-  ClusterWithFiles cluster_{make_options(1)};
+  ClusterWithFiles cluster_{make_partial_map_options(1)};
 };
 
 TEST_F(PartialMapTest, AReaderFetchesOnlyTheChunksOfItsStripes) {
@@ -66,7 +66,7 @@ TEST_F(PartialMapTest, AReaderFetchesOnlyTheChunksOfItsStripes) {
 TEST_F(PartialMapTest, AWriterWalksBeyondItsInitialGroups) {
   constexpr size_t kStripeCount = 3 * GroupMirror::kGroupsPerChunk;
   TestClient client(cluster_);
-  const Buffer data = make_test_data(kStripeCount * kStripeSize, 1);
+  const Buffer data = make_test_data(kStripeCount * kPartialMapStripeSize, 1);
   const InodeId inode = *client.run([&](FileSystem& files) { return write_file(files, kRootInode, "large", data); });
   const auto extents = client.run([&](FileSystem& files) { return files.list_extents(inode); });
   std::set<GroupId> used_groups;
@@ -115,7 +115,7 @@ TEST_F(PartialMapTest, AServerRefusesAnInvalidRange) {
 }
 
 TEST(CompleteMapTest, NoGroupIsOmittedUntilAnUpgradeIsFinalized) {
-  SimulatedClusterOptions options = make_options(1);
+  SimulatedClusterOptions options = make_partial_map_options(1);
   options.settings[std::string(kFeatureLevelKey)] = std::to_string(features::kPartialMaps.level - 1);
   ClusterWithFiles cluster(options);
   cluster.run_for(5s);
@@ -124,7 +124,7 @@ TEST(CompleteMapTest, NoGroupIsOmittedUntilAnUpgradeIsFinalized) {
 }
 
 TEST(CompleteMapTest, ATransferThatProgressesOutlastsTheTimeout) {
-  SimulatedClusterOptions options = make_options(0);
+  SimulatedClusterOptions options = make_partial_map_options(0);
   options.drives_per_server = 4;
   ClusterWithFiles cluster(options);
   cluster.run_for(5s);

@@ -7,7 +7,7 @@ namespace dcfs {
 namespace {
 
 constexpr uint64_t kCutOffset = kBlockSize + 100;
-constexpr uint64_t kFileSize = 2 * kBlockSize;
+constexpr uint64_t kSplitFileSize = 2 * kBlockSize;
 constexpr CallContinuation kContinuingPart{.thread_id = 1, .may_continue = true, .will_continue = true};
 constexpr CallContinuation kUncertainPart{.thread_id = 1, .may_continue = true};
 constexpr CallContinuation kLastPart{.thread_id = 1};
@@ -55,7 +55,7 @@ class DelayedCallTest : public testing::Test {
   }
   void start_other_read() {
     other_client_.spawn([this](FileSystem& files) -> Task<> {
-      const BufferChain data = *co_await files.read(other_handle_, 0, kFileSize);
+      const BufferChain data = *co_await files.read(other_handle_, 0, kSplitFileSize);
       other_result_ = flatten_chain(data).get_string_view();
     });
   }
@@ -79,8 +79,8 @@ class DelayedCallTest : public testing::Test {
     });
   }
 
-  const std::string old_data_ = std::string(kFileSize, 'o');
-  const std::string new_data_ = std::string(kFileSize, 'n');
+  const std::string old_data_ = std::string(kSplitFileSize, 'o');
+  const std::string new_data_ = std::string(kSplitFileSize, 'n');
   const std::string mixed_data_ = new_data_.substr(kBlockSize) + old_data_.substr(kBlockSize);
   SimulatedCluster cluster_{make_small_stripe_options(1)};
   TestClient client_{cluster_};
@@ -189,18 +189,18 @@ TEST_F(RefusedPartTest, ASeparateCallIsNeitherStoredInPartNorRefusedForAnother) 
 
 TEST_F(DelayedCallTest, AContinuingWriteCompletesItsLastBlockOnceFromTheBufferOfItsCall) {
   EXPECT_EQ(write_head_with_next_bytes(kContinuingPart, Buffer::copy_from(new_data_.substr(kCutOffset))), kCutOffset);
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kSplitFileSize), new_data_);
   cluster_.get_simulator().run_for(1min);
   ASSERT_TRUE(other_client_.write(other_handle_, 0, old_data_).is_ok());
   ASSERT_TRUE(write_tail().is_ok());
   EXPECT_TRUE(client_.sync(file_.handle).is_ok());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), old_data_);
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kSplitFileSize), old_data_);
 }
 
 TEST_F(DelayedCallTest, AContinuingWriteWithAnUnreadableBufferEndsAtABlockBoundary) {
   EXPECT_EQ(write_head_with_next_bytes(kContinuingPart, Status(ErrorCode::kIoError, "bad address")), kBlockSize);
   EXPECT_TRUE(client_.sync(file_.handle).is_ok());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kSplitFileSize), mixed_data_);
 }
 
 TEST_F(DelayedCallTest, AnUninspectedPartOfMaximumLengthEndsAtABlockBoundaryAndItsLateSuccessorFails) {
@@ -209,18 +209,18 @@ TEST_F(DelayedCallTest, AnUninspectedPartOfMaximumLengthEndsAtABlockBoundaryAndI
   cluster_.get_simulator().run_for(1min);
   EXPECT_EQ(write_tail().get_code(), ErrorCode::kIoError);
   EXPECT_TRUE(client_.sync(file_.handle).is_ok());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kSplitFileSize), mixed_data_);
 }
 
 TEST_F(DelayedCallTest, AStalledAppendContinuesOnlyIfNoOtherClientHasAppended) {
   const FileHandle appender = client_.open(file_.attributes.inode_id(), kAppending);
-  for (const uint64_t offset : {kFileSize, kFileSize + 1}) {
+  for (const uint64_t offset : {kSplitFileSize, kSplitFileSize + 1}) {
     ASSERT_TRUE(client_.write(appender, offset, "a", kContinuingPart).is_ok());
     cluster_.get_simulator().run_for(1min);
   }
-  ASSERT_TRUE(other_client_.write(other_handle_, kFileSize + 2, "x").is_ok());
-  EXPECT_EQ(client_.write(appender, kFileSize + 2, "a", kLastPart).get_code(), ErrorCode::kIoError);
-  EXPECT_EQ(other_client_.read(other_handle_, kFileSize, kFileSize), "aax");
+  ASSERT_TRUE(other_client_.write(other_handle_, kSplitFileSize + 2, "x").is_ok());
+  EXPECT_EQ(client_.write(appender, kSplitFileSize + 2, "a", kLastPart).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(other_client_.read(other_handle_, kSplitFileSize, kSplitFileSize), "aax");
 }
 
 TEST_F(DelayedCallTest, AWriteThatMustStartAtTheEndSeesTheBufferedWritesOfAnotherClient) {
@@ -230,21 +230,21 @@ TEST_F(DelayedCallTest, AWriteThatMustStartAtTheEndSeesTheBufferedWritesOfAnothe
                                                   {.must_start_at_end = true});
     });
   };
-  ASSERT_TRUE(other_client_.write(other_handle_, kFileSize, old_data_).is_ok());
-  EXPECT_TRUE(write_at_end(2 * kFileSize).is_ok());
-  ASSERT_TRUE(other_client_.write(other_handle_, 3 * kFileSize, "x").is_ok());
-  EXPECT_EQ(write_at_end(3 * kFileSize).get_code(), ErrorCode::kIoError);
-  EXPECT_EQ(write_at_end(4 * kFileSize).get_code(), ErrorCode::kIoError);
-  EXPECT_EQ(other_client_.read(other_handle_, kFileSize, kMiB), old_data_ + new_data_ + "x");
+  ASSERT_TRUE(other_client_.write(other_handle_, kSplitFileSize, old_data_).is_ok());
+  EXPECT_TRUE(write_at_end(2 * kSplitFileSize).is_ok());
+  ASSERT_TRUE(other_client_.write(other_handle_, 3 * kSplitFileSize, "x").is_ok());
+  EXPECT_EQ(write_at_end(3 * kSplitFileSize).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(write_at_end(4 * kSplitFileSize).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(other_client_.read(other_handle_, kSplitFileSize, kMiB), old_data_ + new_data_ + "x");
 }
 
-// The kernel has chosen the offset of a possible append while the file had kFileSize bytes.
+// The kernel has chosen the offset of a possible append while the file had kSplitFileSize bytes.
 class PossibleAppendTest : public DelayedCallTest {
  protected:
   Status write_at_old_size(uint64_t length) {
     return client_
         .run([&](FileSystem&) {
-          return client_.get_split_io_tracker().write(file_.handle, kFileSize,
+          return client_.get_split_io_tracker().write(file_.handle, kSplitFileSize,
                                                       Buffer::copy_from(std::string(length, 'a')), kLastPart,
                                                       {.must_start_at_end = true, .offset_epoch = epoch_});
         })
@@ -258,12 +258,12 @@ class PossibleAppendTest : public DelayedCallTest {
 };
 
 TEST_F(PossibleAppendTest, FillsAHoleButReplacesNoBufferedZeroOfAnotherClient) {
-  const std::string zeros(kFileSize, '\0');
-  ASSERT_TRUE(other_client_.write(other_handle_, kFileSize + 100, zeros).is_ok());
+  const std::string zeros(kSplitFileSize, '\0');
+  ASSERT_TRUE(other_client_.write(other_handle_, kSplitFileSize + 100, zeros).is_ok());
   EXPECT_EQ(write_at_old_size(101).get_code(), ErrorCode::kIoError);
   EXPECT_TRUE(write_at_old_size(100).is_ok());
   EXPECT_EQ(write_at_old_size(100).get_code(), ErrorCode::kIoError);
-  EXPECT_EQ(other_client_.read(other_handle_, kFileSize, kMiB), std::string(100, 'a') + zeros);
+  EXPECT_EQ(other_client_.read(other_handle_, kSplitFileSize, kMiB), std::string(100, 'a') + zeros);
 }
 
 TEST_F(PossibleAppendTest, FillsNoHoleAfterATruncation) {
@@ -271,16 +271,16 @@ TEST_F(PossibleAppendTest, FillsNoHoleAfterATruncation) {
   truncation.set_inode_id(file_.attributes.inode_id());
   truncation.set_size(0);
   ASSERT_TRUE(other_client_.run([&](FileSystem& files) { return files.set_attributes(truncation); }).is_ok());
-  ASSERT_TRUE(other_client_.write(other_handle_, 2 * kFileSize, "x").is_ok());
+  ASSERT_TRUE(other_client_.write(other_handle_, 2 * kSplitFileSize, "x").is_ok());
   EXPECT_EQ(write_at_old_size(100).get_code(), ErrorCode::kIoError);
 }
 
 TEST_F(PossibleAppendTest, FillsNoHoleThatAnotherClientHasPunched) {
-  ASSERT_TRUE(other_client_.write(other_handle_, kFileSize, std::string(kFileSize, 'x')).is_ok());
+  ASSERT_TRUE(other_client_.write(other_handle_, kSplitFileSize, std::string(kSplitFileSize, 'x')).is_ok());
   proto::SetAttributes::Request punch;
   punch.set_inode_id(file_.attributes.inode_id());
-  punch.mutable_punch_hole()->set_begin(kFileSize);
-  punch.mutable_punch_hole()->set_end(2 * kFileSize);
+  punch.mutable_punch_hole()->set_begin(kSplitFileSize);
+  punch.mutable_punch_hole()->set_end(2 * kSplitFileSize);
   ASSERT_TRUE(other_client_.run([&](FileSystem& files) { return files.set_attributes(punch); }).is_ok());
   EXPECT_EQ(write_at_old_size(100).get_code(), ErrorCode::kIoError);
 }
@@ -289,19 +289,19 @@ TEST_F(PossibleAppendTest, FillsNoHoleAfterAnExpiryOfTheSession) {
   set_servers_paused(true);
   cluster_.get_simulator().run_for(5s);
   set_servers_paused(false);
-  ASSERT_TRUE(other_client_.write(other_handle_, 2 * kFileSize, "x").is_ok());
+  ASSERT_TRUE(other_client_.write(other_handle_, 2 * kSplitFileSize, "x").is_ok());
   EXPECT_EQ(write_at_old_size(100).get_code(), ErrorCode::kIoError);
-  EXPECT_TRUE(client_.write(file_.handle, kFileSize, "a").is_ok());
+  EXPECT_TRUE(client_.write(file_.handle, kSplitFileSize, "a").is_ok());
 }
 
 TEST_F(DelayedCallTest, AContinuingReadKeepsItsSplitBlockAndTheEndOfTheFile) {
-  constexpr uint64_t kSize = kFileSize + 200;
-  ASSERT_TRUE(client_.write(file_.handle, kFileSize, std::string(200, 'o')).is_ok());
-  std::string data = client_.read(file_.handle, 0, kFileSize + 100, kContinuingPart);
-  ASSERT_TRUE(other_client_.write(other_handle_, kFileSize, new_data_).is_ok());
+  constexpr uint64_t kSize = kSplitFileSize + 200;
+  ASSERT_TRUE(client_.write(file_.handle, kSplitFileSize, std::string(200, 'o')).is_ok());
+  std::string data = client_.read(file_.handle, 0, kSplitFileSize + 100, kContinuingPart);
+  ASSERT_TRUE(other_client_.write(other_handle_, kSplitFileSize, new_data_).is_ok());
   cluster_.get_simulator().run_for(1min);
   data += client_.read(file_.handle, data.size(), 50, kContinuingPart);
-  data += client_.read(file_.handle, data.size(), kFileSize, kLastPart);
+  data += client_.read(file_.handle, data.size(), kSplitFileSize, kLastPart);
   EXPECT_EQ(data, std::string(kSize, 'o'));
   EXPECT_EQ(client_.read(file_.handle, kSize, 1, kLastPart), "n");
 }
@@ -315,8 +315,8 @@ TEST_F(DelayedCallTest, AReadWhoseRangeLockExpiredDuringALongFetchIsNotTorn) {
     data = flatten_chain(
                *co_await calls.read(handle, 0, kCutOffset, {.thread_id = kLastPart.thread_id, .may_continue = true}))
                .get_string_view();
-    data +=
-        flatten_chain(*co_await calls.read(handle, kCutOffset, kFileSize - kCutOffset, kLastPart)).get_string_view();
+    data += flatten_chain(*co_await calls.read(handle, kCutOffset, kSplitFileSize - kCutOffset, kLastPart))
+                .get_string_view();
   });
   // The replies wait in the socket of the paused client.
   cluster_.get_simulator().run_for(20ms);
@@ -348,7 +348,7 @@ TEST_F(DelayedCallTest, ARangeLockLastsWhileTheMountInspectsTheNextRequest) {
 TEST_F(DelayedCallTest, AnotherCallOfTheThreadEndsNoSplitThatAQueuedPartNeeds) {
   std::array<std::string, 3> parts;
   start_read_part({0, kCutOffset}, 1ms, parts[0]);
-  start_read_part({kCutOffset, kFileSize}, 1s, parts[1]);
+  start_read_part({kCutOffset, kSplitFileSize}, 1s, parts[1]);
   start_read_part({0, 300}, 100ms, parts[2]);
   cluster_.get_simulator().run_for(200ms);
   ASSERT_TRUE(other_client_.write(other_handle_, 0, new_data_).is_ok());
@@ -359,7 +359,7 @@ TEST_F(DelayedCallTest, AnotherCallOfTheThreadEndsNoSplitThatAQueuedPartNeeds) {
 TEST_F(DelayedCallTest, AQueuedPartGetsTheRestOfItsBlockAlthoughTheLeaseHasLapsed) {
   std::array<std::string, 2> parts;
   start_read_part({0, kCutOffset}, 1ms, parts[0]);
-  start_read_part({kCutOffset, kFileSize}, 10s, parts[1]);
+  start_read_part({kCutOffset, kSplitFileSize}, 10s, parts[1]);
   cluster_.get_simulator().run_for(100ms);
   set_servers_paused(true);
   cluster_.get_simulator().run_for(3s);
@@ -386,24 +386,25 @@ TEST_F(DelayedCallTest, AnOutageBetweenTwoPartsLosesNoAcknowledgedByte) {
   ASSERT_TRUE(write_head(kContinuingPart).is_ok());
   set_servers_paused(true);
   cluster_.get_simulator().run_for(5s);
-  const WriteReply reply = write_range(client_, file_, new_data_ + new_data_, {kCutOffset, 2 * kFileSize}, kLastPart);
+  const WriteReply reply =
+      write_range(client_, file_, new_data_ + new_data_, {kCutOffset, 2 * kSplitFileSize}, kLastPart);
   EXPECT_FALSE(reply.offset.is_ok());
-  EXPECT_EQ(kCutOffset + reply.length, kFileSize);
+  EXPECT_EQ(kCutOffset + reply.length, kSplitFileSize);
   set_servers_paused(false);
   cluster_.get_simulator().run_for(5s);
   EXPECT_TRUE(client_.sync(file_.handle).is_ok());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kSplitFileSize), new_data_);
 }
 
 TEST_F(DelayedCallTest, AStopBetweenTwoPartsLosesNoAcknowledgedByte) {
   ASSERT_TRUE(write_head(kContinuingPart).is_ok());
-  ASSERT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
+  ASSERT_EQ(other_client_.read(other_handle_, 0, kSplitFileSize), new_data_);
   const Status status = client_.run([&](FileSystem& files) -> Task<Status> {
     co_await client_.get_split_io_tracker().complete_all_writes();
     co_return co_await files.sync(file_.handle);
   });
   EXPECT_TRUE(status.is_ok());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kSplitFileSize), new_data_);
 }
 
 TEST_F(DelayedCallTest, ASlowReadKeepsARangeLockThatNothingWaitsFor) {
@@ -423,16 +424,17 @@ TEST_F(DelayedCallTest, AnAbortedWriteLeavesWholeBlocksAndLosesNoAcknowledgedByt
     return files.sync(file_.handle);
   });
   EXPECT_TRUE(status.is_ok());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kSplitFileSize), new_data_);
 }
 
 TEST_F(DelayedCallTest, TheAppendOfAKilledThreadKeepsTheSizeThatItHasReached) {
   const InodeId inode = file_.attributes.inode_id();
   const FileHandle appender = client_.open(inode, kAppending);
   const std::string head = new_data_.substr(0, kCutOffset);
-  ASSERT_TRUE(client_.write(appender, kFileSize, head, set_thread_state<ThreadStatus::State::kExited>(kContinuingPart))
-                  .is_ok());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kFileSize), old_data_ + head);
+  ASSERT_TRUE(
+      client_.write(appender, kSplitFileSize, head, set_thread_state<ThreadStatus::State::kExited>(kContinuingPart))
+          .is_ok());
+  EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kSplitFileSize), old_data_ + head);
 }
 
 TEST_F(DelayedCallTest, ARangeLockLastsWhileItsThreadIsDescheduled) {
@@ -451,47 +453,47 @@ TEST_F(DelayedCallTest, ALockedBlockIsCompletedWhileAWriteThatWaitsForItHasAllMe
     EXPECT_TRUE((co_await files.write(file_.handle, kBlockSize, Buffer::copy_from(large_data))).is_ok());
   });
   cluster_.get_simulator().run_for(1s);
-  const std::string rest = make_test_string(kFileSize - kCutOffset + kBlockSize, 4);
+  const std::string rest = make_test_string(kSplitFileSize - kCutOffset + kBlockSize, 4);
   EXPECT_TRUE(client_.write(file_.handle, kCutOffset, rest, kLastPart).is_ok());
   cluster_.get_simulator().run_for(1min);
   EXPECT_TRUE(client_.is_idle());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize),
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kSplitFileSize),
             new_data_.substr(0, kBlockSize) + large_data.substr(0, kBlockSize));
 }
 
 TEST_F(DelayedCallTest, AnAppendContinuesWhileAWriteThatWaitsForItNeedsAllMemory) {
   const FileHandle appender = client_.open(file_.attributes.inode_id(), kAppending);
-  ASSERT_TRUE(client_.write(appender, kFileSize, new_data_.substr(0, kCutOffset), kContinuingPart).is_ok());
+  ASSERT_TRUE(client_.write(appender, kSplitFileSize, new_data_.substr(0, kCutOffset), kContinuingPart).is_ok());
   client_.spawn([&](FileSystem& files) -> Task<> {
     const Buffer data = Buffer::copy_from(make_test_string(32 * kMiB, 3));
-    EXPECT_TRUE((co_await files.write(file_.handle, 2 * kFileSize, data)).is_ok());
+    EXPECT_TRUE((co_await files.write(file_.handle, 2 * kSplitFileSize, data)).is_ok());
   });
   cluster_.get_simulator().run_for(1s);
-  EXPECT_TRUE(client_.write(appender, kFileSize + kCutOffset, new_data_.substr(kCutOffset), kLastPart).is_ok());
+  EXPECT_TRUE(client_.write(appender, kSplitFileSize + kCutOffset, new_data_.substr(kCutOffset), kLastPart).is_ok());
   cluster_.get_simulator().run_for(1min);
   EXPECT_TRUE(client_.is_idle());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kFileSize), old_data_ + new_data_);
+  EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kSplitFileSize), old_data_ + new_data_);
 }
 
 TEST_F(DelayedCallTest, AnUninspectedAppendContinuesWhileAWriteThatWaitsForItNeedsAllMemory) {
   const FileHandle appender = client_.open(file_.attributes.inode_id(), kAppending);
   const CallContinuation call = set_thread_state<ThreadStatus::State::kRunnable>(kUncertainPart);
-  ASSERT_TRUE(client_.write(appender, kFileSize, new_data_.substr(0, kCutOffset), call).is_ok());
+  ASSERT_TRUE(client_.write(appender, kSplitFileSize, new_data_.substr(0, kCutOffset), call).is_ok());
   client_.spawn([&](FileSystem& files) -> Task<> {
     const Buffer data = Buffer::copy_from(make_test_string(32 * kMiB, 3));
-    EXPECT_TRUE((co_await files.write(file_.handle, 2 * kFileSize, data)).is_ok());
+    EXPECT_TRUE((co_await files.write(file_.handle, 2 * kSplitFileSize, data)).is_ok());
   });
   cluster_.get_simulator().run_for(1s);
   bool is_appended = false;
   client_.spawn([&](FileSystem&) -> Task<> {
     const Buffer rest = Buffer::copy_from(new_data_.substr(kCutOffset));
     is_appended =
-        (co_await client_.get_split_io_tracker().write(appender, kFileSize + kCutOffset, rest, kLastPart)).is_ok();
+        (co_await client_.get_split_io_tracker().write(appender, kSplitFileSize + kCutOffset, rest, kLastPart)).is_ok();
   });
   cluster_.get_simulator().run_for(10s);
   EXPECT_TRUE(is_appended);
   EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 2min));
-  EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kFileSize), old_data_ + new_data_);
+  EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kSplitFileSize), old_data_ + new_data_);
 }
 
 TEST_F(DelayedCallTest, ARangeLockEndsOnceItsThreadComputes) {
@@ -521,7 +523,7 @@ TEST_F(DelayedCallTest, ARangeLockLastsWhileASynchronousRequestWaitsForSlowDrive
             .is_ok());
     EXPECT_GT(get_time() - start_time, 6s);
     co_await sleep_for(5ms);
-    const Buffer tail = data.slice(kCutOffset, kFileSize - kCutOffset);
+    const Buffer tail = data.slice(kCutOffset, kSplitFileSize - kCutOffset);
     EXPECT_TRUE((co_await calls.write(file_.handle, kCutOffset, tail, kLastPart)).is_ok());
   });
   cluster_.get_simulator().run_for(1s);

@@ -1,4 +1,4 @@
-#include "cluster/ownership.h"
+#include "cluster/files/ownership.h"
 #include "simulation/system/support/metadata_fixture.h"
 
 namespace dcfs::metadata {

@@ -8,7 +8,7 @@ namespace {
 constexpr ServerId kVictim = 7;
 constexpr int kStepCount = 8;
 
-SimulatedClusterOptions make_options(uint64_t seed) {
+SimulatedClusterOptions make_seeded_options(uint64_t seed) {
   SimulatedClusterOptions options = make_small_stripe_options(seed);
   options.server_count = 8;
   options.drive_bandwidth = 4 * kMiB;
@@ -56,7 +56,7 @@ class OrderingRuleTest : public testing::TestWithParam<int> {
     return hosts;
   }
 
-  ClusterWithFiles cluster{make_options(GetParam())};
+  ClusterWithFiles cluster{make_seeded_options(GetParam())};
   std::vector<SimulatedDrive> old_drives;
 };
 

@@ -1,7 +1,7 @@
 // fsck on the servers: its rate, its quick form, its resumption, and the failure of a server that works for it.
 #include <gmock/gmock.h>
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "common/files.h"
 #include "drive/superblock.h"
 #include "simulation/system/support/recovery_fixture.h"

@@ -1,4 +1,4 @@
-#include "admin/upgrade.h"
+#include "admin/upgrade/upgrade.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "admin/recovery/backup.h"
+#include "admin/recovery/backup/backup.h"
 #include "admin/service_modes.h"
 #include "simulation/system/support/operations_fixture.h"
 #include "simulation/system/support/recovery_fixture.h"

@@ -1,7 +1,7 @@
 // Damage on a drive is found, reported and repaired while the redundancy to do so exists.
 #include <gmock/gmock.h>
 
-#include "admin/file_system_check.h"
+#include "admin/check/file_system_check.h"
 #include "drive/superblock.h"
 #include "simulation/system/support/operations_fixture.h"
 #include "simulation/system/support/test_client.h"

@@ -5,7 +5,7 @@
 namespace dcfs {
 namespace {
 
-using ClusterStatus = proto::GetClusterStatus;
+using StatusMethod = proto::GetClusterStatus;
 
 constexpr Duration kGracePeriod = 10s;
 
@@ -45,7 +45,7 @@ class ManagerTest : public testing::Test {
     }
   }
 
-  ClusterStatus::Response get_status() { return *cluster.get_status(); }
+  StatusMethod::Response get_status() { return *cluster.get_status(); }
   TimePoint get_now() { return cluster.get_simulator().get_time(); }
 
   SimulatedCluster cluster;
@@ -56,16 +56,16 @@ class ManagerTest : public testing::Test {
 
 TEST_F(ManagerTest, RebuildsAfterTheLeadersServerIsLost) {
   write_files();
-  const ClusterStatus::Response before = get_status();
+  const StatusMethod::Response before = get_status();
   EXPECT_EQ(before.file_bytes(), 100 + 300 * kKiB + 48 * kMiB);
   const ServerId leader = cluster.find_leader(kManagerRaftGroup);
   const TimePoint loss_time = get_now();
   cluster.get_simulator().set_host_isolated(cluster.get_server(leader).host, true);
 
-  const ClusterStatus::Response during = get_status();
+  const StatusMethod::Response during = get_status();
   EXPECT_LT(get_now() - loss_time, 5s);
   EXPECT_EQ(during.servers(leader).record().state(), proto::DOWN);
-  EXPECT_EQ(during.health(), ClusterStatus::DEGRADED);
+  EXPECT_EQ(during.health(), StatusMethod::DEGRADED);
   EXPECT_EQ(during.stripe_count(), before.stripe_count());
 
   ASSERT_TRUE(cluster.wait_for_server_state(leader, proto::OUT));
@@ -220,11 +220,11 @@ class ThrottledManagerTest : public ManagerTest {
     const double seconds = to_seconds(get_now() - start_time);
     cluster.get_simulator().run_for(1s);
 
-    const ClusterStatus::Response status = get_status();
+    const StatusMethod::Response status = get_status();
     double total_bytes = 0;
     double peak_bytes = 0;
     for (ServerId id = 0; id < kSurvivorCount; ++id) {
-      const ClusterStatus::Drive& drive = status.servers(id).drives(0);
+      const StatusMethod::Drive& drive = status.servers(id).drives(0);
       const double bytes = drive.read_bytes(kGentle) + drive.written_bytes(kGentle);
       total_bytes += bytes;
       peak_bytes = std::max(peak_bytes, bytes);

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "admin/rolling_restart_lock.h"
 #include "admin/service_modes.h"
+#include "admin/upgrade/rolling_restart_lock.h"
 #include "simulation/system/support/operations_fixture.h"
 
 namespace dcfs {

@@ -1,6 +1,6 @@
 // Clusters whose racks are not failure domains. Server i is in rack i % rack_count.
-#include "admin/upgrade.h"
-#include "cluster/witness_set.h"
+#include "admin/upgrade/upgrade.h"
+#include "cluster/recovery/witness_set.h"
 #include "simulation/system/support/rack_fixture.h"
 
 namespace dcfs {
@@ -10,7 +10,7 @@ constexpr std::string_view kRackAndServer = "any 3 servers, or any rack and 1 mo
 constexpr std::string_view kRackOnly = "any 2 servers, or any rack";
 constexpr char kLimitKey[] = "layout.max_pieces_per_rack";
 
-SimulatedClusterOptions make_options(uint32_t server_count, uint32_t placement_rack_count) {
+SimulatedClusterOptions make_placement_rack_options(uint32_t server_count, uint32_t placement_rack_count) {
   return {.server_count = server_count,
           .placement_rack_count = placement_rack_count,
           .drive_size = 32 * kMiB,
@@ -18,7 +18,7 @@ SimulatedClusterOptions make_options(uint32_t server_count, uint32_t placement_r
 }
 
 SimulatedClusterOptions make_eight_rack_options() {
-  SimulatedClusterOptions options = make_options(32, 8);
+  SimulatedClusterOptions options = make_placement_rack_options(32, 8);
   options.settings.insert({{"layout.parity_pieces", "3"}, {kLimitKey, "2"}, {"rebuild.rack_grace_period", "30s"}});
   return options;
 }
@@ -54,7 +54,7 @@ TEST(PlacementRackTest, RepeatedRestartsOfASwitchMoveNoPieceAndNoReplica) {
 }
 
 TEST(PlacementRackTest, AnUpgradedClusterWithoutRacksAdoptsTheLimitAndAThirdParityPiece) {
-  SimulatedClusterOptions options = make_options(24, 0);
+  SimulatedClusterOptions options = make_placement_rack_options(24, 0);
   options.settings[std::string(kFeatureLevelKey)] = "3";
   RackFixture fixture(options);
   fixture.fill_to_fraction(0.15);
@@ -73,7 +73,7 @@ TEST(PlacementRackTest, AnUpgradedClusterWithoutRacksAdoptsTheLimitAndAThirdPari
 }
 
 TEST(PlacementRackTest, AClusterWhoseRacksAreFailureDomainsAdoptsTheLimit) {
-  SimulatedClusterOptions options = make_options(18, 0);
+  SimulatedClusterOptions options = make_placement_rack_options(18, 0);
   options.rack_count = 6;
   RackFixture fixture(options);
   fixture.fill_to_fraction(0.3);
@@ -93,7 +93,7 @@ TEST(PlacementRackTest, AClusterWhoseRacksAreFailureDomainsAdoptsTheLimit) {
 }
 
 TEST(PlacementRackTest, StripesThatAreTooWideForTheRacksAreRewrittenIfTheyFit) {
-  RackFixture fixture(make_options(12, 4));
+  RackFixture fixture(make_placement_rack_options(12, 4));
   fixture.fill_to_fraction(0.85);
   EXPECT_EQ(fixture.set_setting(kLimitKey, "2").get_code(), ErrorCode::kNoSpace);
   for (int index = 0; index < 15; ++index) fixture.remove_file(std::to_string(index));

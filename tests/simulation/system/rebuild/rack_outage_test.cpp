@@ -6,7 +6,7 @@
 namespace dcfs {
 namespace {
 
-SimulatedClusterOptions make_options(uint32_t server_count, uint32_t placement_rack_count) {
+SimulatedClusterOptions make_rack_outage_options(uint32_t server_count, uint32_t placement_rack_count) {
   return {.server_count = server_count,
           .placement_rack_count = placement_rack_count,
           .drive_size = 32 * kMiB,
@@ -40,13 +40,13 @@ class ConsecutiveRackTest : public testing::TestWithParam<std::pair<uint32_t, ui
     fixture.fill_to_fraction(0.1);
   }
 
-  static SimulatedClusterOptions make_options_without_racks() {
-    SimulatedClusterOptions options = make_options(GetParam().first * GetParam().second, 0);
+  static SimulatedClusterOptions make_rack_outage_options_without_racks() {
+    SimulatedClusterOptions options = make_rack_outage_options(GetParam().first * GetParam().second, 0);
     options.settings.erase("layout.max_pieces_per_rack");
     return options;
   }
 
-  RackFixture fixture{make_options_without_racks()};
+  RackFixture fixture{make_rack_outage_options_without_racks()};
 };
 
 TEST_P(ConsecutiveRackTest, AnUnreachableRackIsRebuilt) {
@@ -76,7 +76,7 @@ TEST_P(ConsecutiveRackTest, ACutBetweenTwoRacksMarksNoServerDown) {
 INSTANTIATE_TEST_SUITE_P(Shapes, ConsecutiveRackTest, testing::Values(std::pair(4, 4), std::pair(3, 7)));
 
 TEST(RackOutageTest, AFlappingRackIsRebuiltAtMostOnce) {
-  SimulatedClusterOptions options = make_options(12, 4);
+  SimulatedClusterOptions options = make_rack_outage_options(12, 4);
   options.settings["rebuild.grace_period"] = "60s";
   options.settings.erase("rebuild.rack_grace_period");
   RackFixture fixture(options);
@@ -94,7 +94,7 @@ TEST(RackOutageTest, AFlappingRackIsRebuiltAtMostOnce) {
 }
 
 TEST(RackOutageTest, ADrainThatLeavesTooFewRacksForTheReplicasIsRefused) {
-  RackFixture fixture(make_options(9, 3));
+  RackFixture fixture(make_rack_outage_options(9, 3));
   fixture.run_for(5s);
   for (const ServerId id : {0, 3}) ASSERT_EQ(fixture.start_drain(id).get_message(), "");
   EXPECT_PRED_FORMAT2(testing::IsSubstring, "too few racks", std::string(fixture.start_drain(6).get_message()));
@@ -102,14 +102,14 @@ TEST(RackOutageTest, ADrainThatLeavesTooFewRacksForTheReplicasIsRefused) {
 }
 
 TEST(RackOutageTest, ADrainThatLeavesTooFewRacksForTheStripesIsRefused) {
-  RackFixture fixture(make_options(15, 5));
+  RackFixture fixture(make_rack_outage_options(15, 5));
   fixture.fill_to_fraction(0.05);
   for (const ServerId id : {0, 5, 10, 1}) ASSERT_EQ(fixture.start_drain(id).get_message(), "");
   EXPECT_PRED_FORMAT2(testing::IsSubstring, "would take 7 pieces", std::string(fixture.start_drain(6).get_message()));
 }
 
 TEST(RackOutageTest, AServerCannotMoveOutOfARackThatTheReplicasNeed) {
-  RackFixture fixture(make_options(9, 3));
+  RackFixture fixture(make_rack_outage_options(9, 3));
   for (const ServerId id : {0, 3, 6}) fixture.restart_in_rack(id, 1);
   ASSERT_TRUE(fixture.cluster.wait_for_server_state(6, proto::DOWN, 10s));
   fixture.restart_in_rack(6, 0);
@@ -130,7 +130,7 @@ class UnequalRackTest : public testing::Test {
     fixture.expect_contents();
   }
 
-  RackFixture fixture{make_options(5, 3)};
+  RackFixture fixture{make_rack_outage_options(5, 3)};
 };
 
 TEST_F(UnequalRackTest, AServerInMaintenanceTakesTheWritesThatNeedItsRack) {
@@ -151,7 +151,7 @@ TEST_F(UnequalRackTest, AServerOnProbationTakesTheWritesThatNeedItsRack) {
 
 // Expected to fail: to the servers, this is the same as a cut between two racks.
 TEST(RackOutageKnownIssueTest, AnUnreachableOneOfTwoRacksIsDown) {
-  RackFixture fixture(make_options(15, 3));
+  RackFixture fixture(make_rack_outage_options(15, 3));
   ASSERT_TRUE(fixture.lose_servers(fixture.list_rack_of(2)));
   block_data_addresses(fixture, fixture.list_rack_of(0), fixture.list_rack_of(1));
   const bool is_down = fixture.cluster.wait_for_server_state(1, proto::DOWN, 1min);

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/service_modes.h"
-#include "admin/status_report.h"
+#include "admin/status/status_report.h"
 #include "simulation/system/support/operations_fixture.h"
 
 namespace dcfs {

@@ -1,17 +1,17 @@
 // The status and the refusals of commands must not understate what the manager knows, or has yet to find out.
 #include <gmock/gmock.h>
 
-#include "admin/overdue_servers.h"
-#include "admin/recovery/backup.h"
+#include "admin/recovery/backup/backup.h"
 #include "admin/service_modes.h"
-#include "admin/status_report.h"
+#include "admin/status/overdue_servers.h"
+#include "admin/status/status_report.h"
 #include "simulation/system/support/operations_fixture.h"
 #include "simulation/system/support/recovery_fixture.h"
 
 namespace dcfs {
 namespace {
 
-using ClusterStatus = proto::GetClusterStatus;
+using StatusMethod = proto::GetClusterStatus;
 using testing::HasSubstr;
 
 void transfer_manager_leadership(SimulatedCluster& cluster) {
@@ -30,8 +30,8 @@ void transfer_manager_leadership(SimulatedCluster& cluster) {
 
 // The drives and shards answer the new leader's audits late, as they do in a large cluster.
 void expect_same_loss_after_handover(SimulatedCluster& cluster) {
-  const ClusterStatus::Response previous = *cluster.get_status();
-  ASSERT_EQ(previous.health(), ClusterStatus::UNAVAILABLE);
+  const StatusMethod::Response previous = *cluster.get_status();
+  ASSERT_EQ(previous.health(), StatusMethod::UNAVAILABLE);
   ASSERT_GT(previous.unavailable_count(), 0);
   const ServerId previous_leader = cluster.find_leader(kManagerRaftGroup);
   for (ServerId source = 0; source < cluster.get_server_count(); ++source) {
@@ -41,8 +41,8 @@ void expect_same_loss_after_handover(SimulatedCluster& cluster) {
     }
   }
   transfer_manager_leadership(cluster);
-  const auto differs = [&](const ClusterStatus::Response& status) {
-    EXPECT_EQ(status.health(), ClusterStatus::UNAVAILABLE);
+  const auto differs = [&](const StatusMethod::Response& status) {
+    EXPECT_EQ(status.health(), StatusMethod::UNAVAILABLE);
     EXPECT_EQ(status.unavailable_count(), previous.unavailable_count());
     EXPECT_EQ(status.stripe_count(), previous.stripe_count());
     return testing::Test::HasFailure();
@@ -78,8 +78,8 @@ TEST_F(MissingStripeStatusTest, ANewLeaderReportsTheStripesThatItsPredecessorFou
 TEST_F(MissingStripeStatusTest, TheCountsAreNotExactUntilTheAuditHasEnded) {
   std::set<uint64_t> exact_counts;
   cluster.wait_for_status(
-      [&](const ClusterStatus::Response& status) {
-        if (!status.is_counting_stripes() && status.health() != ClusterStatus::HEALTHY && !status.is_rebuild_active())
+      [&](const StatusMethod::Response& status) {
+        if (!status.is_counting_stripes() && status.health() != StatusMethod::HEALTHY && !status.is_rebuild_active())
           exact_counts.insert(status.unavailable_count());
         return false;
       },
@@ -135,17 +135,17 @@ TEST(SilentMajorityTest, TheClusterIsNotHealthyAfterTheDownTimeout) {
   SimulatedCluster& cluster = fixture.cluster;
   fixture.write_files(10, kMiB);
   ASSERT_TRUE(cluster.wait_until_healthy());
-  const ClusterStatus::Response status = fixture.get_status();
+  const StatusMethod::Response status = fixture.get_status();
   std::vector<ServerId> silent_servers;
   for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
     if (std::ranges::count(status.replica_servers(), id) == 0) silent_servers.push_back(id);
   }
   for (const ServerId id : silent_servers) cluster.get_server(id).process->pause();
   fixture.run_for(2500ms);
-  EXPECT_NE(fixture.get_status().health(), ClusterStatus::HEALTHY);
+  EXPECT_NE(fixture.get_status().health(), StatusMethod::HEALTHY);
   EXPECT_TRUE(fixture.get_status().is_counting_stripes());
-  const ClusterStatus::Response later_status = mark_overdue_servers_down(fixture.get_status());
-  for (const ClusterStatus::Server& server : later_status.servers()) {
+  const StatusMethod::Response later_status = mark_overdue_servers_down(fixture.get_status());
+  for (const StatusMethod::Server& server : later_status.servers()) {
     const proto::Availability state =
         std::ranges::count(silent_servers, server.record().id()) > 0 ? proto::DOWN : proto::UP;
     EXPECT_EQ(server.record().state(), state) << server.record().id();
@@ -184,9 +184,9 @@ TEST_P(StatusTextTest, DoesNotAdviseDeletingFilesWhenTheirServersHaveReturned) {
   run_for(1min);
   ASSERT_GT(get_status().unavailable_count(), 0);
   for (const ServerId id : servers) cluster.begin_server_start(id);
-  const auto is_healthy = [](const ClusterStatus::Response& status) {
+  const auto is_healthy = [](const StatusMethod::Response& status) {
     EXPECT_THAT(format_status(status), testing::Not(HasSubstr("delete the files")));
-    return HasFailure() || status.health() == ClusterStatus::HEALTHY;
+    return HasFailure() || status.health() == StatusMethod::HEALTHY;
   };
   EXPECT_TRUE(cluster.wait_for_status(is_healthy, 2min));
 }
@@ -215,15 +215,15 @@ TEST_P(StatusTextTest, DoesNotCallEverythingReadableWhenOnlyTheManagersServersHa
       cluster.get_administrator().cluster->get_map().get_raft_groups().find(kManagerRaftGroup)->members();
   for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.crash_server(id);
   for (const auto& member : members) cluster.begin_server_start(member.server_id());
-  const auto has_lost_servers = [](const ClusterStatus::Response& status) {
+  const auto has_lost_servers = [](const StatusMethod::Response& status) {
     EXPECT_THAT(format_status(status), testing::Not(HasSubstr("everything is readable")));
-    EXPECT_NE(status.health(), ClusterStatus::HEALTHY);
+    EXPECT_NE(status.health(), StatusMethod::HEALTHY);
     return HasFailure() || std::ranges::any_of(status.servers(), [](const auto& server) {
              return server.record().state() == proto::DOWN;
            });
   };
   EXPECT_TRUE(cluster.wait_for_status(has_lost_servers, 1min));
-  EXPECT_EQ(get_status().health(), ClusterStatus::UNAVAILABLE);
+  EXPECT_EQ(get_status().health(), StatusMethod::UNAVAILABLE);
 }
 
 TEST(RemovalAdviceTest, DoesNotSayToWaitForARebuildThatHasEnded) {

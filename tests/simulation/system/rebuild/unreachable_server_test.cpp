@@ -3,9 +3,9 @@
 namespace dcfs {
 namespace {
 
-constexpr RaftGroupId kRootShard = get_raft_group_of_shard(0);
+constexpr RaftGroupId kRootShardGroup = get_raft_group_of_shard(0);
 
-SimulatedClusterOptions make_options(uint64_t seed) {
+SimulatedClusterOptions make_unreachable_server_options(uint64_t seed) {
   SimulatedClusterOptions options = make_small_stripe_options(seed);
   options.settings["rebuild.grace_period"] = "10s";
   return options;
@@ -34,7 +34,7 @@ class UnreachableServerTest : public testing::TestWithParam<uint64_t> {
                               [](const auto& server) { return server.record().state(); });
   }
 
-  ClusterWithFiles cluster{make_options(GetParam())};
+  ClusterWithFiles cluster{make_unreachable_server_options(GetParam())};
   TestClient writer{cluster};
   TestClient reader{cluster};
 };
@@ -42,7 +42,7 @@ class UnreachableServerTest : public testing::TestWithParam<uint64_t> {
 INSTANTIATE_TEST_SUITE_P(Seeds, UnreachableServerTest, testing::Range<uint64_t>(1, 4));
 
 TEST_P(UnreachableServerTest, ALeaderHandsOverAndCallsKeepTheirBounds) {
-  for (const RaftGroupId raft_group : {kRootShard, kManagerRaftGroup}) {
+  for (const RaftGroupId raft_group : {kRootShardGroup, kManagerRaftGroup}) {
     const ServerId leader = cluster.find_leader(raft_group);
     set_blocked(cluster.get_server(leader).record.address(), true);
     for (int index = 0; index < 10; ++index) {
@@ -65,10 +65,10 @@ TEST_P(UnreachableServerTest, ALeaderHandsOverAndCallsKeepTheirBounds) {
 TEST_P(UnreachableServerTest, ALeaderThatCannotHandOverRevokesNoLease) {
   const CreatedFile file = writer.create("log");
   const InodeId inode_id = file.attributes.inode_id();
-  const ServerId leader = cluster.find_leader(kRootShard);
+  const ServerId leader = cluster.find_leader(kRootShardGroup);
   std::vector<Address> addresses;
   for (const auto& member :
-       cluster.get_administrator().cluster->get_map().get_raft_groups().find(kRootShard)->members()) {
+       cluster.get_administrator().cluster->get_map().get_raft_groups().find(kRootShardGroup)->members()) {
     addresses.push_back(member.address());
   }
   const auto set_cut = [&](bool is_cut) {
@@ -147,7 +147,7 @@ TEST_P(UnreachableServerTest, TwoServersThatReachNoDataPortMarkNoOtherDown) {
 
 // The handshake with a listener that is no server of this cluster fails with kPermissionDenied.
 TEST_P(UnreachableServerTest, RejectsForeignClusterListenerAtLeaderAddress) {
-  for (const RaftGroupId raft_group : {kManagerRaftGroup, kRootShard}) {
+  for (const RaftGroupId raft_group : {kManagerRaftGroup, kRootShardGroup}) {
     SimulatedServer& server = cluster.get_server(cluster.find_leader(raft_group));
     cluster.crash_server(server.record.id());
     server.process->run_function([&] {

@@ -1,4 +1,4 @@
-#include "admin/recovery/move_confirmation.h"
+#include "admin/recovery/lineage/move_confirmation.h"
 #include "admin/recovery/recovery.h"
 #include "simulation/system/support/fault_fixture.h"
 

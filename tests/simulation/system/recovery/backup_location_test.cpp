@@ -1,4 +1,4 @@
-#include "admin/recovery/backup_location.h"
+#include "admin/recovery/backup/backup_location.h"
 
 #include "common/inode_number.h"
 #include "simulation/system/support/recovery_fixture.h"

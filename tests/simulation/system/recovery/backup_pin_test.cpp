@@ -4,8 +4,8 @@
 
 #include <fstream>
 
-#include "admin/recovery/backup.h"
-#include "admin/recovery/remote_export.h"
+#include "admin/recovery/backup/backup.h"
+#include "admin/recovery/import/remote_export.h"
 #include "admin/service_modes.h"
 #include "proto/storage.pb.h"
 #include "simulation/system/support/recovery_fixture.h"

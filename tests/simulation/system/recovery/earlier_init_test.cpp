@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/bootstrap.h"
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "simulation/system/support/recovery_fixture.h"
 
 namespace dcfs {
@@ -12,7 +12,7 @@ namespace {
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-constexpr RaftGroupId kRootShard = get_raft_group_of_shard(0);
+constexpr RaftGroupId kRootShardGroup = get_raft_group_of_shard(0);
 
 // Its terms are above those of a new cluster, because it was restarted.
 struct TrialRemains {
@@ -25,7 +25,7 @@ struct TrialRemains {
     EXPECT_TRUE(trial.cluster.wait_until_healthy());
     EXPECT_TRUE(trial.back_up().is_ok());
     std::filesystem::copy_file(trial.backup_path, backup_path);
-    const std::array voters{trial.list_voters(kManagerRaftGroup).back(), trial.list_voters(kRootShard).back()};
+    const std::array voters{trial.list_voters(kManagerRaftGroup).back(), trial.list_voters(kRootShardGroup).back()};
     trial.crash_servers(servers);
     for (const ServerId id : voters) directories.push_back(trial.cluster.get_server(id).engine);
   }
@@ -78,7 +78,7 @@ TEST_F(EarlierInitTest, ItsReplicaOfTheManagerWinsNoElectionAfterAPowerCut) {
 class EarlierReplicaTest : public EarlierInitTest, public testing::WithParamInterface<std::tuple<RaftGroupId, bool>> {};
 
 INSTANTIATE_TEST_SUITE_P(Cases, EarlierReplicaTest,
-                         testing::Combine(testing::Values(kManagerRaftGroup, kRootShard), testing::Bool()));
+                         testing::Combine(testing::Values(kManagerRaftGroup, kRootShardGroup), testing::Bool()));
 
 TEST_P(EarlierReplicaTest, IsNoSourceOfARecovery) {
   const auto [raft_group, has_seen_map] = GetParam();
@@ -100,7 +100,7 @@ TEST_P(EarlierReplicaTest, IsNoSourceOfARecovery) {
 
 class EarlierBackupTest : public EarlierInitTest, public testing::WithParamInterface<RaftGroupId> {};
 
-INSTANTIATE_TEST_SUITE_P(RaftGroups, EarlierBackupTest, testing::Values(kManagerRaftGroup, kRootShard));
+INSTANTIATE_TEST_SUITE_P(RaftGroups, EarlierBackupTest, testing::Values(kManagerRaftGroup, kRootShardGroup));
 
 TEST_P(EarlierBackupTest, IsRefused) {
   lose_quorum(GetParam());
@@ -276,7 +276,7 @@ TEST(EarlierClientTest, ItsDescriptorsChangeNoFileOfThePresentCluster) {
 TEST(LineageChangeTest, AReplicaThatThisProcessCreatedKeepsItsLineage) {
   RecoveryFixture fixture;
   SimulatedClient& client = fixture.cluster.get_administrator();
-  const Address address = fixture.cluster.get_server(fixture.list_voters(kRootShard).front()).record.address();
+  const Address address = fixture.cluster.get_server(fixture.list_voters(kRootShardGroup).front()).record.address();
   const uint64_t lineage_id = *find_lineage_id(client.cluster->get_map());
   proto::AnnounceGenerations::Request request;
   proto::RaftGeneration& generation = *request.add_generations();

@@ -1,5 +1,5 @@
 // How servers with five seeds find the manager, and refuse its earlier generations. See docs/recovery.md.
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 // The status after the loss of three servers, with stripes of files and stripes that only a backup refers to.
 #include <gmock/gmock.h>
 
-#include "admin/fault_list.h"
+#include "admin/status/fault_list.h"
 #include "simulation/system/support/recovery_fixture.h"
 
 namespace dcfs {

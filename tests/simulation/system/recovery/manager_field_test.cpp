@@ -5,8 +5,8 @@
 #include <iterator>
 #include <sstream>
 
-#include "admin/recovery/manager_rewriter.h"
-#include "cluster/generation.h"
+#include "admin/recovery/import/manager_rewriter.h"
+#include "cluster/recovery/generation.h"
 #include "kv/memory_store.h"
 #include "simulation/simulator.h"
 

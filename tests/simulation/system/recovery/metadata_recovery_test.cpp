@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "admin/bootstrap.h"
-#include "admin/recovery/remote_export.h"
-#include "cluster/generation.h"
+#include "admin/recovery/import/remote_export.h"
+#include "cluster/recovery/generation.h"
 #include "proto/storage.pb.h"
 #include "simulation/system/support/recovery_fixture.h"
 

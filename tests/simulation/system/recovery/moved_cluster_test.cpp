@@ -3,8 +3,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "admin/bootstrap.h"
-#include "cluster/generation.h"
-#include "cluster/witness_set.h"
+#include "cluster/recovery/generation.h"
+#include "cluster/recovery/witness_set.h"
 #include "simulation/system/support/recovery_fixture.h"
 
 namespace dcfs {

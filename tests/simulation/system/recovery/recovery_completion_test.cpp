@@ -1,7 +1,7 @@
 // Recoveries that are interrupted, lack a source, or do not know every shard. See docs/recovery.md.
 #include <gmock/gmock.h>
 
-#include "admin/fault_list.h"
+#include "admin/status/fault_list.h"
 #include "common/inode_number.h"
 #include "proto/monitoring.pb.h"
 #include "simulation/system/support/recovery_fixture.h"
@@ -15,9 +15,10 @@ using testing::IsEmpty;
 using testing::Pair;
 
 #define ASSERT_OK(expression) ASSERT_EQ((expression).to_string(), Status().to_string()) << fixture.output
-#define EXPECT_TREE() EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty()) << fixture.output
+#define EXPECT_ORIGINAL_TREE() \
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty()) << fixture.output
 
-constexpr RaftGroupId kSecondShard = get_raft_group_of_shard(1);
+constexpr RaftGroupId kSecondShardGroup = get_raft_group_of_shard(1);
 
 template <typename Method>
 Result<typename Method::Response> call_manager(RecoveryFixture& fixture, const typename Method::Request& request) {
@@ -33,7 +34,7 @@ class InterruptedRestoreTest : public testing::Test {
     const InodeId inode = fixture.write_file(path, 100);
     ASSERT_OK(fixture.back_up());
     ASSERT_TRUE(fixture.writer.run([&](FileSystem& files) { return files.link(inode, kRootInode, "link"); }).is_ok());
-    fixture.erase_replicas(kSecondShard);
+    fixture.erase_replicas(kSecondShardGroup);
     SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
     client.process->run_function([&] {
       client.scope->spawn([&]() -> Task<> {
@@ -59,7 +60,7 @@ TEST_F(InterruptedRestoreTest, AnotherShardRemovesNoLinkBeforeTheRepair) {
   ASSERT_OK(fixture.recover_quorum());
   ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return removal.has_value(); }, 1min));
   ASSERT_OK(*removal);
-  EXPECT_TREE();
+  EXPECT_ORIGINAL_TREE();
 }
 
 TEST_F(InterruptedRestoreTest, EveryCommandReportsItUntilARerunEndsIt) {
@@ -85,7 +86,7 @@ TEST_F(InterruptedRestoreTest, EveryCommandReportsItUntilARerunEndsIt) {
   ASSERT_TRUE(fixture.cluster.wait_until_healthy());
   EXPECT_TRUE(fixture.run_fsck().is_clean());
   fixture.expected["/link"] = fixture.expected.at(path);
-  EXPECT_TREE();
+  EXPECT_ORIGINAL_TREE();
 }
 
 // Has two shards at the backup, and a third once it has 18 servers or the setting says so.
@@ -128,7 +129,7 @@ TEST_F(ForgottenShardTest, ItsSuccessorReusesNoId) {
     const InodeId inode = fixture.write_file(fixture.make_directory_on("", 2) + "/empty", 0);
     EXPECT_GT(inode, previous_inode);
     previous_inode = inode;
-    EXPECT_TREE();
+    EXPECT_ORIGINAL_TREE();
     fixture.erase_stores(fixture.list_running_servers(), "");
     ASSERT_OK(fixture.restore());
     fixture.expected.clear();
@@ -145,7 +146,7 @@ TEST_F(ForgottenShardTest, TheEntriesOfOtherShardsThatLedToItAreRemoved) {
   options.discards_lost_shards = true;
   ASSERT_OK(fixture.run_recovery(options));
   std::erase_if(fixture.expected, [&](const auto& entry) { return entry.first.starts_with(directory); });
-  EXPECT_TREE();
+  EXPECT_ORIGINAL_TREE();
 }
 
 TEST_F(ForgottenShardTest, ItReturnsWithItsServers) {
@@ -158,7 +159,7 @@ TEST_F(ForgottenShardTest, ItReturnsWithItsServers) {
   fixture.run_for(30s);
   fixture.start_servers(voters);
   ASSERT_NO_FATAL_FAILURE(wait_for_third_shard());
-  EXPECT_TREE();
+  EXPECT_ORIGINAL_TREE();
 }
 
 TEST_F(ForgottenShardTest, FsckKeepsTheEntriesThatLeadToIt) {
@@ -171,7 +172,7 @@ TEST_F(ForgottenShardTest, FsckKeepsTheEntriesThatLeadToIt) {
   EXPECT_THAT(fixture.run_fsck().errors, Contains(HasSubstr("metadata shard 2, which the manager does not know")));
   fixture.start_servers(voters);
   ASSERT_NO_FATAL_FAILURE(wait_for_third_shard());
-  EXPECT_TREE();
+  EXPECT_ORIGINAL_TREE();
 }
 
 TEST_F(ForgottenShardTest, FsckLinksItsInodesIfItWasAbsentInARepair) {
@@ -214,7 +215,7 @@ TEST(RecoveryCompletionTest, ATakenNameInLostAndFoundGetsASuffix) {
   ASSERT_NE(get_owner_shard(fixture.resolve_path("/lost+found")), 1);
   const std::string taken_path = fmt::format("/lost+found/inode-{}", to_inode_number(inode));
   fixture.write_file(taken_path, 200);
-  fixture.erase_replicas(kSecondShard);
+  fixture.erase_replicas(kSecondShardGroup);
 
   ASSERT_OK(fixture.restore());
   const Tree tree = fixture.read_tree();
@@ -228,7 +229,7 @@ TEST(RecoveryCompletionTest, AShardWithoutASourceDoesNotKeepTheManagerDown) {
   const std::string lost = fixture.make_directory_on("", 1);
   std::vector<ServerId> manager_voters = fixture.list_voters(kManagerRaftGroup);
   manager_voters.resize(3);
-  fixture.erase_replicas(kSecondShard);
+  fixture.erase_replicas(kSecondShardGroup);
   fixture.erase_stores(manager_voters, "0-");
 
   EXPECT_THAT(fixture.recover_quorum().get_message(), HasSubstr("only the manager was recovered"));
@@ -243,19 +244,19 @@ TEST(RecoveryCompletionTest, AShardWithoutASourceDoesNotKeepTheManagerDown) {
   ASSERT_OK(fixture.run_recovery(options));
   fixture.expected.erase(lost);
   fixture.write_directories("/later", 3);
-  EXPECT_TREE();
+  EXPECT_ORIGINAL_TREE();
 }
 
 TEST(RecoveryCompletionTest, ABackupReachesACutOffLeaderThroughAnotherServer) {
   RecoveryFixture fixture;
   fixture.write_directories("/d", 3);
   SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
-  const std::string leader_host = fixture.cluster.get_server(fixture.cluster.find_leader(kSecondShard)).host;
+  const std::string leader_host = fixture.cluster.get_server(fixture.cluster.find_leader(kSecondShardGroup)).host;
   fixture.cluster.get_simulator().set_link_blocked(client.host, leader_host, true);
   ASSERT_OK(fixture.back_up(client));
   fixture.erase_stores(fixture.list_running_servers(), "");
   ASSERT_OK(fixture.restore());
-  EXPECT_TREE();
+  EXPECT_ORIGINAL_TREE();
 }
 
 TEST(ClientReportTest, AReportThatIsSentAgainCountsOnce) {

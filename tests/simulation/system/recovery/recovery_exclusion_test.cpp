@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/recovery/recovery_lock.h"
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 #include "simulation/system/support/recovery_fixture.h"
 
 namespace dcfs {

@@ -1,10 +1,10 @@
 // What a recovery does to each field of a shard's own record. A new field needs a decision here.
-#include "admin/recovery/shard_rewriter.h"
+#include "admin/recovery/import/shard_rewriter.h"
 
 #include <google/protobuf/util/message_differencer.h>
 #include <gtest/gtest.h>
 
-#include "cluster/generation.h"
+#include "cluster/recovery/generation.h"
 
 namespace dcfs::recovery {
 namespace {

@@ -13,9 +13,9 @@ using testing::IsEmpty;
 
 #define ASSERT_OK(expression) ASSERT_EQ((expression).to_string(), Status().to_string()) << fixture.output
 
-constexpr RaftGroupId kShardGroup = get_raft_group_of_shard(0);
+constexpr RaftGroupId kSourceShardGroup = get_raft_group_of_shard(0);
 
-SimulatedClusterOptions make_options(uint32_t server_count, uint64_t seed = 1) {
+SimulatedClusterOptions make_one_shard_options(uint32_t server_count, uint64_t seed = 1) {
   SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(seed, server_count);
   options.settings["metadata.shards"] = "1";
   return options;
@@ -27,7 +27,7 @@ class WaitingElectionTest : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Seconds, WaitingElectionTest, testing::Values(0, 3, 6, 9));
 
 TEST_P(WaitingElectionTest, AGroupThatWaitsForAPausedVoterIsNotReplaced) {
-  RecoveryFixture fixture(make_options(5));
+  RecoveryFixture fixture(make_one_shard_options(5));
   fixture.write_file("/file", 100);
   fixture.crash_servers({0, 1, 2, 3});
   fixture.cluster.get_server(4).process->pause();
@@ -44,9 +44,9 @@ class ReturningVoterTest : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Delays, ReturningVoterTest, testing::Range(0, 8));
 
 TEST_P(ReturningVoterTest, NoConfirmedFileIsLost) {
-  RecoveryFixture fixture(make_options(10));
+  RecoveryFixture fixture(make_one_shard_options(10));
   fixture.write_file("/file", 100);
-  const std::vector<ServerId> voters = fixture.list_voters(kShardGroup);
+  const std::vector<ServerId> voters = fixture.list_voters(kSourceShardGroup);
   for (const ServerId id : {voters[0], voters[1], voters[2]}) fixture.cluster.get_server(id).process->pause();
   std::optional<Status> status;
   fixture.start_recovery(status);
@@ -62,8 +62,8 @@ TEST_P(ReturningVoterTest, NoConfirmedFileIsLost) {
 }
 
 TEST(SuspendedReplicaTest, ResumesAfterTheCommandIsPausedAndTheCommandThenReplacesNothing) {
-  RecoveryFixture fixture(make_options(10));
-  const std::vector<ServerId> voters = fixture.list_voters(kShardGroup);
+  RecoveryFixture fixture(make_one_shard_options(10));
+  const std::vector<ServerId> voters = fixture.list_voters(kSourceShardGroup);
   for (const ServerId id : {voters[0], voters[1], voters[2]}) fixture.cluster.get_server(id).process->pause();
   std::optional<Status> status;
   SimulatedClient& client = fixture.start_recovery(status);
@@ -83,10 +83,10 @@ TEST(SuspendedReplicaTest, ResumesAfterTheCommandIsPausedAndTheCommandThenReplac
 // The parameter is the Raft group that the first recovery replaces.
 class SupersededQuorumTest : public testing::TestWithParam<RaftGroupId> {};
 
-INSTANTIATE_TEST_SUITE_P(Groups, SupersededQuorumTest, testing::Values(kManagerRaftGroup, kShardGroup));
+INSTANTIATE_TEST_SUITE_P(Groups, SupersededQuorumTest, testing::Values(kManagerRaftGroup, kSourceShardGroup));
 
 TEST_P(SupersededQuorumTest, IsReplacedByANewerBackupAlthoughNoServerKnowsOfItsGeneration) {
-  RecoveryFixture fixture(make_options(12));
+  RecoveryFixture fixture(make_one_shard_options(12));
   std::vector<ServerId> lost_servers = fixture.list_voters(GetParam());
   lost_servers.resize(3);
   fixture.crash_servers(lost_servers);
@@ -126,7 +126,7 @@ void lose_committed_entries(RecoveryFixture& fixture) {
 }
 
 TEST(RolledBackQuorumTest, IsReplacedByANewerBackupOnlyWithTheOption) {
-  RecoveryFixture fixture(make_options(5));
+  RecoveryFixture fixture(make_one_shard_options(5));
   ASSERT_NO_FATAL_FAILURE(lose_committed_entries(fixture));
   recovery::RecoveryOptions options = fixture.make_options(true, {0, 1, 2, 3, 4});
   for (const bool is_dry_run : {true, false}) {
@@ -139,14 +139,14 @@ TEST(RolledBackQuorumTest, IsReplacedByANewerBackupOnlyWithTheOption) {
 }
 
 TEST(RolledBackQuorumTest, AHolderThatReturnsAfterItsReplacementIsKeptAndReported) {
-  RecoveryFixture fixture(make_options(5));
+  RecoveryFixture fixture(make_one_shard_options(5));
   ASSERT_NO_FATAL_FAILURE(lose_committed_entries(fixture));
   fixture.cluster.add_server();
   fixture.run_for(2min);
-  ASSERT_THAT(fixture.list_voters(kShardGroup), testing::Not(testing::Contains(2)));
+  ASSERT_THAT(fixture.list_voters(kSourceShardGroup), testing::Not(testing::Contains(2)));
   // The holder's replicas do not know the new member, so they call no leader.
   SimulatedClient& client = fixture.cluster.get_administrator();
-  for (const RaftGroupId raft_group : {kManagerRaftGroup, kShardGroup}) {
+  for (const RaftGroupId raft_group : {kManagerRaftGroup, kSourceShardGroup}) {
     proto::TransferLeadership::Request request;
     request.set_raft_group_id(raft_group);
     for (const auto& member : client.cluster->get_map().get_raft_groups().find(raft_group)->members()) {
@@ -168,12 +168,12 @@ TEST(RolledBackQuorumTest, AHolderThatReturnsAfterItsReplacementIsKeptAndReporte
 class LaggingMemberTest : public testing::TestWithParam<std::pair<int, RaftGroupId>> {};
 
 INSTANTIATE_TEST_SUITE_P(Groups, LaggingMemberTest,
-                         testing::Values(std::pair(1, kShardGroup), std::pair(1, kManagerRaftGroup),
+                         testing::Values(std::pair(1, kSourceShardGroup), std::pair(1, kManagerRaftGroup),
                                          std::pair(14, get_raft_group_of_shard(13))));
 
 TEST_P(LaggingMemberTest, IsNotTheSourceIfTheLatestBackupIsNewer) {
   const auto [shard_count, raft_group] = GetParam();
-  SimulatedClusterOptions options = make_options(12);
+  SimulatedClusterOptions options = make_one_shard_options(12);
   options.settings["metadata.shards"] = std::to_string(shard_count);
   options.settings["rebuild.grace_period"] = "1h";
   RecoveryFixture fixture(options);
@@ -191,7 +191,7 @@ TEST_P(LaggingMemberTest, IsNotTheSourceIfTheLatestBackupIsNewer) {
 }
 
 TEST(IsolatedManagerReplicaTest, ItsOldMapDoesNotHideTheLatestBackup) {
-  RecoveryFixture fixture(make_options(12));
+  RecoveryFixture fixture(make_one_shard_options(12));
   const ServerId isolated_id = fixture.list_voters(kManagerRaftGroup).back();
   std::vector<ServerId> other_ids = fixture.list_running_servers();
   std::erase(other_ids, isolated_id);
@@ -210,7 +210,7 @@ INSTANTIATE_TEST_SUITE_P(Option, LastSurvivorTest, testing::Bool());
 
 // The survivor's own state of the manager still lists it as a member.
 TEST_P(LastSurvivorTest, AFormerMemberOfEveryGroupIsTheSourceOnlyWithTheOption) {
-  RecoveryFixture fixture(make_options(5));
+  RecoveryFixture fixture(make_one_shard_options(5));
   fixture.write_file("/old", 100);
   const Tree old_tree = fixture.expected;
   fixture.crash_servers({4});
@@ -230,9 +230,9 @@ TEST_P(LastSurvivorTest, AFormerMemberOfEveryGroupIsTheSourceOnlyWithTheOption) 
 
 // A known issue (L18): only voters keep evidence of a committed entry.
 TEST(RolledBackQuorumTest, IsDetectedByTheServersThatAreNotVoters) {
-  RecoveryFixture fixture(make_options(12));
+  RecoveryFixture fixture(make_one_shard_options(12));
   SimulatedCluster& cluster = fixture.cluster;
-  const std::vector<ServerId> voters = fixture.list_voters(kShardGroup);
+  const std::vector<ServerId> voters = fixture.list_voters(kSourceShardGroup);
   std::map<ServerId, std::pair<SimulatedKeyValueEngine, SimulatedDrive>> old_disks;
   for (const ServerId id : voters)
     old_disks.try_emplace(id, cluster.get_server(id).engine, *cluster.get_server(id).drives[0]);
@@ -255,15 +255,15 @@ class FormerMemberTest : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(Backup, FormerMemberTest, testing::Bool());
 
 TEST_P(FormerMemberTest, IsTheSourceOnlyWithTheOption) {
-  RecoveryFixture fixture(make_options(12));
+  RecoveryFixture fixture(make_one_shard_options(12));
   fixture.write_file("/old", 100);
   const Tree old_tree = fixture.expected;
-  const ServerId former_id = fixture.list_voters(kShardGroup).back();
+  const ServerId former_id = fixture.list_voters(kSourceShardGroup).back();
   fixture.crash_servers({former_id});
   fixture.run_for(1min);
   fixture.write_file("/new", 100);
   ASSERT_OK(fixture.back_up());
-  fixture.erase_replicas(kShardGroup);
+  fixture.erase_replicas(kSourceShardGroup);
   fixture.start_servers({former_id});
   recovery::RecoveryOptions options = fixture.make_options(false);
   for (const bool is_dry_run : {true, false}) {
@@ -276,9 +276,9 @@ TEST_P(FormerMemberTest, IsTheSourceOnlyWithTheOption) {
 }
 
 TEST(UncheckedBackupTest, ReplacesNeitherTheFileNorThePinsOfThePreviousOne) {
-  RecoveryFixture fixture(make_options(12));
+  RecoveryFixture fixture(make_one_shard_options(12));
   ASSERT_OK(fixture.back_up());
-  fixture.erase_replicas(kShardGroup);
+  fixture.erase_replicas(kSourceShardGroup);
   ASSERT_OK(fixture.restore());
   const Result<std::string> previous_contents = read_text_file(fixture.backup_path);
   EXPECT_THAT(fixture.back_up().get_message(), HasSubstr("was not replaced"));
@@ -298,20 +298,20 @@ TEST(ForeignBackupTest, IsNotReplacedByThatOfAnotherInit) {
   const raft::TemporaryDirectory directory;
   const std::filesystem::path saved_path = directory.get_path() / "backup";
   {
-    RecoveryFixture fixture(make_options(5, /*seed=*/2));
+    RecoveryFixture fixture(make_one_shard_options(5, /*seed=*/2));
     ASSERT_OK(fixture.back_up());
     std::filesystem::copy_file(fixture.backup_path, saved_path);
   }
-  RecoveryFixture fixture(make_options(5));
+  RecoveryFixture fixture(make_one_shard_options(5));
   std::filesystem::copy_file(saved_path, fixture.backup_path);
   EXPECT_THAT(fixture.back_up().get_message(), HasSubstr("was not replaced"));
   EXPECT_TRUE(*read_text_file(fixture.backup_path) == *read_text_file(saved_path));
 }
 
 TEST(UncheckedBackupTest, ASupersededQuorumDoesNotReplaceTheFile) {
-  RecoveryFixture fixture(make_options(7));
+  RecoveryFixture fixture(make_one_shard_options(7));
   ASSERT_OK(fixture.back_up());
-  std::vector<ServerId> lost_servers = fixture.list_voters(kShardGroup);
+  std::vector<ServerId> lost_servers = fixture.list_voters(kSourceShardGroup);
   std::ranges::sort(lost_servers);
   lost_servers.pop_back();
   fixture.crash_servers(lost_servers);
@@ -331,7 +331,7 @@ class OutdatedBackupTest : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(NewerSource, OutdatedBackupTest, testing::Bool());
 
 TEST_P(OutdatedBackupTest, TheDryRunApprovesOnlyTheSourceOfTheRestore) {
-  RecoveryFixture fixture(make_options(12));
+  RecoveryFixture fixture(make_one_shard_options(12));
   recovery::RecoveryOptions source_options = fixture.make_options(true);
   recovery::RecoveryOptions other_options = source_options;
   const std::filesystem::path older_path = fixture.backup_path.string() + ".older";

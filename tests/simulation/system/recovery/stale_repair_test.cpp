@@ -1,8 +1,8 @@
 // A command that was delayed after its audit applies no repair that has become wrong.
 #include <gmock/gmock.h>
 
-#include "admin/recovery/namespace_audit.h"
-#include "admin/recovery/namespace_repair.h"
+#include "admin/recovery/repair/namespace_audit.h"
+#include "admin/recovery/repair/namespace_repair.h"
 #include "simulation/system/support/volume_fixture.h"
 
 namespace dcfs {

@@ -4,7 +4,7 @@
 namespace dcfs {
 namespace {
 
-constexpr uint64_t kDriveSize = 32 * kMiB;
+constexpr uint64_t kLostDomainDriveSize = 32 * kMiB;
 
 struct LossCase {
   std::string name;
@@ -18,7 +18,7 @@ std::ostream& operator<<(std::ostream& stream, const LossCase& loss) { return st
 class LostDomainTest : public testing::TestWithParam<LossCase> {};
 
 TEST_P(LostDomainTest, ALossAtNinetyPercentFailsNoWrite) {
-  SpaceBudgetFixture fixture({.rack_count = GetParam().rack_count, .drive_size = 2 * kDriveSize});
+  SpaceBudgetFixture fixture({.rack_count = GetParam().rack_count, .drive_size = 2 * kLostDomainDriveSize});
   const uint64_t total_bytes = fixture.get_capacity().total_bytes();
   fixture.fill_to_fraction(0.9);
   fixture.create_file("checkpoint", kMiB);
@@ -44,7 +44,7 @@ INSTANTIATE_TEST_SUITE_P(Losses, LostDomainTest,
                                          LossCase{"TwoOfTwelveServers", 0, {0, 1}, 0}));
 
 TEST(ReplacedDomainTest, ServersThatAreAddedAfterALossFirstRestoreTheReserve) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.drive_size = kLostDomainDriveSize});
   const uint64_t total_bytes = fixture.get_capacity().total_bytes();
   ASSERT_TRUE(fixture.lose_servers({10, 11}));
   for (int count = 0; count < 2; ++count) {
@@ -64,7 +64,7 @@ TEST(ReplacedDomainTest, ServersThatAreAddedAfterALossFirstRestoreTheReserve) {
 TEST(ReplacedDomainTest, AServerThatIsAddedDuringTheGracePeriodCountsOnlyIfTheOtherReturns) {
   for (const bool returns : {false, true}) {
     SCOPED_TRACE(returns);
-    SpaceBudgetFixture fixture({.drive_size = kDriveSize, .settings = {{"rebuild.grace_period", "20s"}}});
+    SpaceBudgetFixture fixture({.drive_size = kLostDomainDriveSize, .settings = {{"rebuild.grace_period", "20s"}}});
     const uint64_t total_bytes = fixture.get_capacity().total_bytes();
     fixture.cluster.crash_server(11);
     ASSERT_TRUE(fixture.cluster.wait_for_server_state(11, proto::DOWN));
@@ -77,7 +77,7 @@ TEST(ReplacedDomainTest, AServerThatIsAddedDuringTheGracePeriodCountsOnlyIfTheOt
 }
 
 TEST(RemovedDomainTest, ItsRemovalRestoresTheReserve) {
-  SpaceBudgetFixture fixture({.server_count = 14, .drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.server_count = 14, .drive_size = kLostDomainDriveSize});
   const double total_bytes = fixture.get_capacity().total_bytes();
   ASSERT_NO_FATAL_FAILURE(fixture.shrink_cluster({12, 13}));
   EXPECT_NEAR(fixture.get_capacity().total_bytes(), total_bytes * 10 / 12, kKiB);
@@ -86,7 +86,7 @@ TEST(RemovedDomainTest, ItsRemovalRestoresTheReserve) {
 }
 
 TEST(RemovedDomainTest, ARemovalThatWouldStopWritesIsRefused) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.drive_size = kLostDomainDriveSize});
   fixture.fill_to_fraction(0.95);
   ASSERT_TRUE(fixture.lose_servers({11}));
   fixture.run_for(5s);
@@ -99,7 +99,7 @@ TEST(RemovedDomainTest, ARemovalThatWouldStopWritesIsRefused) {
 // Eight domains hold the files at 6+2, but not at the 4+2 of their new groups. A failed drive is out at once, so no
 // groups of 6+2 remain from a grace period. Small pieces keep the drives so even that none is full early.
 TEST(NarrowRestripingTest, CopiesAreAsWideAsTheBudgetAssumed) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize, .settings = {{"layout.piece_size", "128KiB"}}});
+  SpaceBudgetFixture fixture({.drive_size = kLostDomainDriveSize, .settings = {{"layout.piece_size", "128KiB"}}});
   fixture.fill_to_fraction(0.73);
   ASSERT_NO_FATAL_FAILURE(fixture.shrink_cluster({10, 11}));
   ASSERT_GT(fixture.get_capacity().available_bytes(), 0);

@@ -1,7 +1,7 @@
 // The rack limit and the space of clusters whose placement racks are unequal, or unevenly filled.
 #include <gtest/gtest-spi.h>
 
-#include "admin/recovery/backup.h"
+#include "admin/recovery/backup/backup.h"
 #include "simulation/system/support/rack_fixture.h"
 #include "unit/raft/temporary_directory.h"
 

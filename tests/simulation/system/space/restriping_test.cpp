@@ -1,14 +1,14 @@
 #include <numeric>
 #include <random>
 
-#include "admin/recovery/backup.h"
+#include "admin/recovery/backup/backup.h"
 #include "simulation/system/support/space_budget_fixture.h"
 #include "unit/raft/temporary_directory.h"
 
 namespace dcfs {
 namespace {
 
-constexpr uint64_t kDriveSize = 64 * kMiB;
+constexpr uint64_t kRestripingDriveSize = 64 * kMiB;
 
 void back_up_metadata(SimulatedCluster& cluster) {
   const raft::TemporaryDirectory directory;
@@ -18,7 +18,7 @@ void back_up_metadata(SimulatedCluster& cluster) {
 }
 
 TEST(RestripingTest, StripesWithoutASpareOrADestinationGetNoGracePeriod) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.drive_size = kRestripingDriveSize});
   fixture.fill_to_fraction(0.2);
   ASSERT_TRUE(fixture.lose_servers({10, 11}));
   ASSERT_TRUE(fixture.set_setting("rebuild.grace_period", "10m").is_ok());
@@ -31,7 +31,7 @@ TEST(RestripingTest, StripesWithoutASpareOrADestinationGetNoGracePeriod) {
 }
 
 TEST(RestripingTest, StripesWithASpareWaitForADestinationThatIsOnlyDown) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.drive_size = kRestripingDriveSize});
   fixture.fill_to_fraction(0.4);
   ASSERT_TRUE(fixture.lose_servers({11}));
   ASSERT_TRUE(fixture.set_setting("rebuild.grace_period", "10m").is_ok());
@@ -45,7 +45,7 @@ TEST(RestripingTest, StripesWithASpareWaitForADestinationThatIsOnlyDown) {
 }
 
 TEST(RestripingTest, RedundancyReturnsWhileReadersKeepSlowDrivesBusy) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize, .drive_bandwidth = 2 * kMiB});
+  SpaceBudgetFixture fixture({.drive_size = kRestripingDriveSize, .drive_bandwidth = 2 * kMiB});
   for (int index = 0; index < 6; ++index) fixture.create_file(std::to_string(index), 8 * kMiB);
   ASSERT_TRUE(fixture.lose_servers({10, 11}));
   for (int index = 0; index < 24; ++index) {
@@ -60,7 +60,7 @@ TEST(RestripingTest, RedundancyReturnsWhileReadersKeepSlowDrivesBusy) {
 
 TEST(RestripingTest, StripesWithMoreParityAreRewritten) {
   SpaceBudgetFixture fixture(
-      {.drive_size = kDriveSize, .settings = {{"layout.data_pieces", "4"}, {"layout.parity_pieces", "4"}}});
+      {.drive_size = kRestripingDriveSize, .settings = {{"layout.data_pieces", "4"}, {"layout.parity_pieces", "4"}}});
   fixture.fill_to_fraction(0.2);
   ASSERT_TRUE(fixture.set_setting("layout.parity_pieces", "2").is_ok());
   ASSERT_TRUE(fixture.set_setting("layout.data_pieces", "8").is_ok());
@@ -74,7 +74,7 @@ TEST(RestripingTest, StripesWithMoreParityAreRewritten) {
 
 // A client packs the records into shared stripes.
 TEST(RestripingTest, WideningDoesNotEnlargeASparseFile) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize, .settings = {{"layout.data_pieces", "4"}}});
+  SpaceBudgetFixture fixture({.drive_size = kRestripingDriveSize, .settings = {{"layout.data_pieces", "4"}}});
   const FileHandle handle = fixture.client.create("sparse").handle;
   for (uint64_t index = 0; index < 200; ++index) {
     ASSERT_TRUE(fixture.client.write(handle, index * 8 * kMiB, make_test_string(64, index)).is_ok());
@@ -94,7 +94,7 @@ TEST(RestripingTest, WideningDoesNotEnlargeASparseFile) {
 TEST(RestripingTest, SparseRecordsInRandomOrderStayPackedAndKeepConcurrentOverwrites) {
   constexpr uint64_t kRecordSize = 64;
   constexpr uint64_t kRecordSpacing = 8 * kMiB;
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize, .settings = {{"layout.data_pieces", "4"}}});
+  SpaceBudgetFixture fixture({.drive_size = kRestripingDriveSize, .settings = {{"layout.data_pieces", "4"}}});
   const FileHandle handle = fixture.client.create("sparse").handle;
   std::vector<uint64_t> indexes(3000);
   std::iota(indexes.begin(), indexes.end(), 0);
@@ -131,7 +131,7 @@ TEST(WidestCodeTest, AServerThatReturnsLateFromAPowerCutIsMerged) {
   constexpr ServerId kLateServer = 35;
   SpaceBudgetFixture fixture(
       {.server_count = 36,
-       .drive_size = kDriveSize,
+       .drive_size = kRestripingDriveSize,
        .settings = {{"layout.data_pieces", "28"}, {"layout.parity_pieces", "4"}, {"metadata.shards", "1"}}});
   for (int count = 0; count < 4; ++count) ASSERT_TRUE(fixture.add_file().is_ok());
   for (ServerId id = 0; id <= kLateServer; ++id) fixture.cluster.crash_server(id);
@@ -145,7 +145,7 @@ TEST(WidestCodeTest, AServerThatReturnsLateFromAPowerCutIsMerged) {
 }
 
 TEST(BackupSpaceTest, CompactionOfProtectedStripesLeavesSpaceForWritesAndRebuilds) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize, .settings = {{"metadata.shards", "1"}}});
+  SpaceBudgetFixture fixture({.drive_size = kRestripingDriveSize, .settings = {{"metadata.shards", "1"}}});
   fixture.fill_to_fraction(0.85);
   back_up_metadata(fixture.cluster);
   for (const auto& [name, data] : fixture.contents) fixture.truncate_file(name, data.size() * 2 / 3);
@@ -157,7 +157,7 @@ TEST(BackupSpaceTest, CompactionOfProtectedStripesLeavesSpaceForWritesAndRebuild
 }
 
 TEST(BackupSpaceTest, ACodeChangeLeavesSpaceForWritesAndRebuilds) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.drive_size = kRestripingDriveSize});
   fixture.fill_to_fraction(0.5);
   back_up_metadata(fixture.cluster);
   ASSERT_EQ(fixture.set_setting("layout.parity_pieces", "3").get_message(), "");
@@ -168,7 +168,7 @@ TEST(BackupSpaceTest, ACodeChangeLeavesSpaceForWritesAndRebuilds) {
 }
 
 TEST(BackupSpaceTest, PinsGiveWayToTheRedundancyOfLiveFiles) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.drive_size = kRestripingDriveSize});
   fixture.fill_to_fraction(0.5);
   back_up_metadata(fixture.cluster);
   for (const ServerId id : {9, 10, 11}) ASSERT_TRUE(fixture.lose_servers({id})) << id;

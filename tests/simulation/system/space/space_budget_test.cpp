@@ -8,7 +8,7 @@
 namespace dcfs {
 namespace {
 
-constexpr uint64_t kDriveSize = 32 * kMiB;
+constexpr uint64_t kBudgetDriveSize = 32 * kMiB;
 
 class UnequalClusterTest : public testing::TestWithParam<uint64_t> {};
 
@@ -37,14 +37,15 @@ TEST_P(UnequalClusterTest, HoldsItsCapacityAndRebuildsTwoLossesWhenFull) {
 INSTANTIATE_TEST_SUITE_P(Seeds, UnequalClusterTest, testing::Range<uint64_t>(1, 10));
 
 TEST(SpaceBudgetTest, TheLossOfTwoSmallRacksIsRebuilt) {
-  SpaceBudgetFixture fixture({.server_count = 20, .rack_count = 12, .drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.server_count = 20, .rack_count = 12, .drive_size = kBudgetDriveSize});
   fixture.fill_until_refused();
   ASSERT_TRUE(fixture.lose_servers({10, 11}));
   fixture.expect_contents();
 }
 
 TEST(SpaceBudgetTest, TwoLossesAreRebuiltBesideASmallServer) {
-  SpaceBudgetFixture fixture({.drive_size = 2 * kDriveSize, .drive_sizes_by_server = {{11, kDriveSize / 2}}});
+  SpaceBudgetFixture fixture(
+      {.drive_size = 2 * kBudgetDriveSize, .drive_sizes_by_server = {{11, kBudgetDriveSize / 2}}});
   fixture.fill_to_fraction(0.6);
   ASSERT_TRUE(fixture.lose_servers({5, 6}));
   fixture.expect_contents();
@@ -53,8 +54,8 @@ TEST(SpaceBudgetTest, TwoLossesAreRebuiltBesideASmallServer) {
 class LargerServersTest : public testing::TestWithParam<uint32_t> {};
 
 TEST_P(LargerServersTest, AddingThemLowersNoFreeSpaceAndFailsNoWrite) {
-  SpaceBudgetFixture fixture(
-      {.drive_size = kDriveSize, .drive_sizes_by_server = {{12, 8 * kDriveSize}, {13, 8 * kDriveSize}}});
+  SpaceBudgetFixture fixture({.drive_size = kBudgetDriveSize,
+                              .drive_sizes_by_server = {{12, 8 * kBudgetDriveSize}, {13, 8 * kBudgetDriveSize}}});
   fixture.fill_to_fraction(0.9);
   const uint64_t available_bytes = fixture.get_capacity().available_bytes();
   for (uint32_t count = 0; count < GetParam(); ++count) fixture.cluster.add_server();
@@ -79,7 +80,7 @@ INSTANTIATE_TEST_SUITE_P(Counts, LargerServersTest, testing::Values(1, 2));
 
 TEST(SpaceBudgetTest, TheBytesThatADrainHasYetToCopyAreNotFree) {
   SpaceBudgetFixture fixture({.server_count = 18,
-                              .drive_size = kDriveSize,
+                              .drive_size = kBudgetDriveSize,
                               .drive_bandwidth = kMiB,
                               .settings = {{"layout.data_pieces", "4"}}});
   fixture.fill_to_fraction(0.5);
@@ -92,7 +93,7 @@ TEST(SpaceBudgetTest, TheBytesThatADrainHasYetToCopyAreNotFree) {
 }
 
 TEST(SpaceBudgetTest, ACodeInWhichTheDataDoesNotFitIsRefused) {
-  SpaceBudgetFixture fixture({.server_count = 14, .drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.server_count = 14, .drive_size = kBudgetDriveSize});
   fixture.fill_to_fraction(0.85);
   EXPECT_EQ(fixture.set_setting("layout.data_pieces", "2").get_code(), ErrorCode::kNoSpace);
   EXPECT_EQ(fixture.set_setting("layout.parity_pieces", "4").get_code(), ErrorCode::kNoSpace);
@@ -101,7 +102,7 @@ TEST(SpaceBudgetTest, ACodeInWhichTheDataDoesNotFitIsRefused) {
 }
 
 TEST(SpaceBudgetTest, TheGrowthOfACodeChangeIsNotFree) {
-  SpaceBudgetFixture fixture({.server_count = 14, .drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.server_count = 14, .drive_size = kBudgetDriveSize});
   fixture.fill_to_fraction(0.5);
   ASSERT_EQ(fixture.set_setting("layout.data_pieces", "2").get_message(), "");
   fixture.fill_until_refused();
@@ -116,7 +117,7 @@ TEST(SpaceBudgetTest, TheGrowthOfACodeChangeIsNotFree) {
 class ShrunkenClusterTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(ShrunkenClusterTest, ReservesTheGrowthOfItsWideStripes) {
-  SpaceBudgetFixture fixture({.seed = GetParam(), .drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.seed = GetParam(), .drive_size = kBudgetDriveSize});
   fixture.fill_to_fraction(0.6);
   ASSERT_NO_FATAL_FAILURE(fixture.shrink_cluster({10, 11}));
   fixture.fill_until_refused();
@@ -128,7 +129,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ShrunkenClusterTest, testing::Range<uint64_t>(1,
 
 // Expected to fail: servers that are out use the reserve until they are removed, so that writes continue.
 TEST(SpaceBudgetKnownIssueTest, AClusterThatIsFilledWhileTwoServersAreOutRebuildsTwoMore) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.drive_size = kBudgetDriveSize});
   fixture.fill_to_fraction(0.6);
   ASSERT_TRUE(fixture.lose_servers({10, 11}));
   fixture.fill_until_refused();
@@ -153,7 +154,7 @@ TEST(SpaceBudgetTest, ASmallSeventhServerLowersNoAvailableSpaceInAShrunkenCluste
 
 TEST(SpaceBudgetTest, AWriteAfterADeletionWaitsForLateHeartbeats) {
   SpaceBudgetFixture fixture(
-      {.drive_size = kDriveSize, .settings = {{"membership.down_timeout", "12s"}, {"metadata.shards", "1"}}});
+      {.drive_size = kBudgetDriveSize, .settings = {{"membership.down_timeout", "12s"}, {"metadata.shards", "1"}}});
   fixture.fill_until_refused();
   const auto status = fixture.cluster.get_status();
   std::vector<SimulatedProcess*> late_servers;
@@ -176,7 +177,7 @@ TEST(SpaceBudgetTest, AWriteAfterADeletionWaitsForLateHeartbeats) {
 // One piece of a 1+2 stripe suffices to restore the others.
 TEST(SpaceBudgetTest, StripesWhoseDeletionAServerMissedAreNotRebuilt) {
   SpaceBudgetFixture fixture(
-      {.server_count = 5, .drive_size = 2 * kDriveSize, .settings = {{"rebuild.grace_period", "10m"}}});
+      {.server_count = 5, .drive_size = 2 * kBudgetDriveSize, .settings = {{"rebuild.grace_period", "10m"}}});
   fixture.fill_to_fraction(0.8);
   fixture.run_for(30s);  // The shard decides about a stripe only once its id range is closed.
   fixture.cluster.crash_server(4);
@@ -193,7 +194,7 @@ TEST(SpaceBudgetTest, StripesWhoseDeletionAServerMissedAreNotRebuilt) {
 
 TEST(SpaceBudgetTest, DeletedStripesOfAnOpenIdRangeAreNotRebuilt) {
   SpaceBudgetFixture fixture(
-      {.server_count = 5, .drive_size = 2 * kDriveSize, .settings = {{"rebuild.grace_period", "10m"}}});
+      {.server_count = 5, .drive_size = 2 * kBudgetDriveSize, .settings = {{"rebuild.grace_period", "10m"}}});
   fixture.fill_to_fraction(0.5);
   fixture.cluster.crash_server(4);
   fixture.run_for(3s);
@@ -211,7 +212,7 @@ TEST(SpaceBudgetTest, DeletedStripesOfAnOpenIdRangeAreNotRebuilt) {
 }
 
 TEST(SpaceBudgetTest, TheSpaceOfServersThatReturnEmptyIsAvailableAtOnce) {
-  SpaceBudgetFixture fixture({.server_count = 5, .drive_size = 2 * kDriveSize});
+  SpaceBudgetFixture fixture({.server_count = 5, .drive_size = 2 * kBudgetDriveSize});
   fixture.fill_to_fraction(0.7);
   for (const ServerId id : {1, 3}) fixture.cluster.get_server(id).process->pause();
   fixture.run_for(30s);

@@ -4,7 +4,7 @@
 namespace dcfs {
 namespace {
 
-constexpr uint64_t kDriveSize = 32 * kMiB;
+constexpr uint64_t kLedgerDriveSize = 32 * kMiB;
 
 Duration measure_refusal(SpaceBudgetFixture& fixture) {
   const TimePoint start_time = fixture.get_time();
@@ -13,7 +13,7 @@ Duration measure_refusal(SpaceBudgetFixture& fixture) {
 }
 
 TEST(SpaceLedgerTest, AServerThatReturnsWithoutGarbageDelaysNoRefusal) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize, .settings = {{"rebuild.grace_period", "1m"}}});
+  SpaceBudgetFixture fixture({.drive_size = kLedgerDriveSize, .settings = {{"rebuild.grace_period", "1m"}}});
   fixture.fill_until_refused();
   fixture.cluster.crash_server(11);
   ASSERT_TRUE(fixture.cluster.wait_for_server_state(11, proto::DOWN));
@@ -23,7 +23,7 @@ TEST(SpaceLedgerTest, AServerThatReturnsWithoutGarbageDelaysNoRefusal) {
 }
 
 TEST(SpaceLedgerTest, CompactionThatFreesTooLittleDelaysNoRefusal) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.drive_size = kLedgerDriveSize});
   fixture.fill_until_refused();
   TestClient truncator(fixture.cluster);
   truncator.spawn([inode = truncator.lookup("0")->inode_id()](FileSystem& files) -> Task<> {
@@ -38,7 +38,7 @@ TEST(SpaceLedgerTest, CompactionThatFreesTooLittleDelaysNoRefusal) {
 }
 
 TEST(SpaceLedgerTest, NoWriteWaitsForTheObsoleteSlotsOfAServerThatWasOut) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.drive_size = kLedgerDriveSize});
   fixture.fill_to_fraction(0.96);
   fixture.cluster.crash_server(11);
   ASSERT_TRUE(fixture.cluster.wait_for_server_state(11, proto::OUT));
@@ -52,7 +52,7 @@ TEST(SpaceLedgerTest, NoWriteWaitsForTheObsoleteSlotsOfAServerThatWasOut) {
 }
 
 TEST(SpaceLedgerTest, AHolderOfAllCreditCannotTakeBackWhatABlockedWriteNeeds) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.drive_size = kLedgerDriveSize});
   SimulatedClient& caller = fixture.cluster.add_rpc_client(Role::kClient);
   const auto acquire_credit = [&](uint64_t client_id, uint64_t held_bytes, uint64_t needed_bytes, uint64_t blocked_ms) {
     proto::AcquireSpaceCredit::Request request;
@@ -76,7 +76,7 @@ TEST(SpaceLedgerTest, AHolderOfAllCreditCannotTakeBackWhatABlockedWriteNeeds) {
 
 // Each request replaces what the same writer declared before.
 TEST(SpaceLedgerTest, CopiesAndClientsCannotReserveTheSameSpace) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  SpaceBudgetFixture fixture({.drive_size = kLedgerDriveSize});
   fixture.fill_to_fraction(0.3);
   SimulatedClient& holder = fixture.cluster.add_rpc_client(Role::kClient);
   const auto call_ledger = [&](const proto::AcquireSpaceCredit::Request& request) {
@@ -94,18 +94,18 @@ TEST(SpaceLedgerTest, CopiesAndClientsCannotReserveTheSameSpace) {
   };
   using Credit = proto::AcquireSpaceCredit;
   fixture.run_for(5s);
-  EXPECT_EQ(request_copy(7 * kDriveSize, Credit::Copy::BUDGET), Credit::REFUSED);
-  EXPECT_EQ(request_copy(7 * kDriveSize, Credit::Copy::DRIVES), Credit::GRANTED);
-  EXPECT_EQ(request_copy(4 * kDriveSize, Credit::Copy::BUDGET), Credit::GRANTED);
+  EXPECT_EQ(request_copy(7 * kLedgerDriveSize, Credit::Copy::BUDGET), Credit::REFUSED);
+  EXPECT_EQ(request_copy(7 * kLedgerDriveSize, Credit::Copy::DRIVES), Credit::GRANTED);
+  EXPECT_EQ(request_copy(4 * kLedgerDriveSize, Credit::Copy::BUDGET), Credit::GRANTED);
 
   Credit::Request write;
   write.set_client_id(2);
-  write.set_requested_bytes(12 * kDriveSize);
-  EXPECT_LT(call_ledger(write).granted_bytes(), 3 * kDriveSize);
+  write.set_requested_bytes(12 * kLedgerDriveSize);
+  EXPECT_LT(call_ledger(write).granted_bytes(), 3 * kLedgerDriveSize);
   EXPECT_EQ(request_copy(0, Credit::Copy::BUDGET), Credit::GRANTED);
-  EXPECT_GT(call_ledger(write).granted_bytes(), 5 * kDriveSize);
+  EXPECT_GT(call_ledger(write).granted_bytes(), 5 * kLedgerDriveSize);
   EXPECT_EQ(request_copy(kMiB, Credit::Copy::BUDGET), Credit::DELAYED);
-  EXPECT_EQ(request_copy(7 * kDriveSize, Credit::Copy::DRIVES), Credit::DELAYED);
+  EXPECT_EQ(request_copy(7 * kLedgerDriveSize, Credit::Copy::DRIVES), Credit::DELAYED);
   EXPECT_EQ(request_copy(0, Credit::Copy::BUDGET), Credit::GRANTED);
 }
 

@@ -3,7 +3,7 @@
 namespace dcfs {
 namespace {
 
-constexpr uint64_t kDriveSize = 32 * kMiB;
+constexpr uint64_t kReserveDriveSize = 32 * kMiB;
 
 // The parameters are the server count and the seed.
 class SmallSurvivorTest : public testing::TestWithParam<std::tuple<uint32_t, uint64_t>> {};
@@ -13,8 +13,8 @@ TEST_P(SmallSurvivorTest, AFullClusterIsRestripedAtTheWidthOfItsBudget) {
   const auto [server_count, seed] = GetParam();
   SpaceBudgetFixture fixture({.seed = seed,
                               .server_count = server_count,
-                              .drive_size = 5 * kDriveSize,
-                              .drive_sizes_by_server = {{server_count - 1, kDriveSize}},
+                              .drive_size = 5 * kReserveDriveSize,
+                              .drive_sizes_by_server = {{server_count - 1, kReserveDriveSize}},
                               .drive_bandwidth = 2 * kMiB});
   fixture.fill_until_refused();
   ASSERT_TRUE(fixture.lose_servers({0, 1}, 10min)) << fixture.cluster.get_status()->DebugString();
@@ -28,7 +28,8 @@ INSTANTIATE_TEST_SUITE_P(ServerCounts, SmallSurvivorTest,
 class UnbalancedGrowthTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(UnbalancedGrowthTest, SlotsMoveToMakeSpaceForARebuildAlthoughRebalancingIsOff) {
-  SpaceBudgetFixture fixture({.seed = GetParam(), .drive_size = kDriveSize, .settings = {{"rebalance.mode", "off"}}});
+  SpaceBudgetFixture fixture(
+      {.seed = GetParam(), .drive_size = kReserveDriveSize, .settings = {{"rebalance.mode", "off"}}});
   fixture.fill_to_fraction(0.95);
   for (int count = 0; count < 4; ++count) fixture.cluster.add_server();
   fixture.run_for(15s);
@@ -44,7 +45,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, UnbalancedGrowthTest, testing::Values(1, 3));
 // Each stripe must end on both large survivors and one small one, but the drives differ by less than a tenth.
 TEST(SpaceReserveTest, AFullClusterOfFiveServersWithTwoLostDrivesRebuildsAServer) {
   for (const uint64_t seed : {3, 4, 5}) {
-    SpaceBudgetFixture fixture({.seed = seed, .server_count = 5, .drives_per_server = 2, .drive_size = 2 * kDriveSize});
+    SpaceBudgetFixture fixture(
+        {.seed = seed, .server_count = 5, .drives_per_server = 2, .drive_size = 2 * kReserveDriveSize});
     for (const ServerId id : {0, 1}) fixture.cluster.get_server(id).drives[0]->set_failing(true);
     fixture.run_for(10s);
     ASSERT_TRUE(fixture.cluster.wait_until_healthy());
@@ -55,7 +57,7 @@ TEST(SpaceReserveTest, AFullClusterOfFiveServersWithTwoLostDrivesRebuildsAServer
 }
 
 TEST(SpaceReserveTest, SlotsThatHaveMovedOffAServerOnProbationCountOnce) {
-  SpaceBudgetFixture fixture({.drive_size = 2 * kDriveSize, .settings = {{"rebuild.grace_period", "10s"}}});
+  SpaceBudgetFixture fixture({.drive_size = 2 * kReserveDriveSize, .settings = {{"rebuild.grace_period", "10s"}}});
   fixture.fill_to_fraction(0.8);
   const uint64_t available_bytes = fixture.get_capacity().available_bytes();
   while (!fixture.cluster.get_status()->servers(11).is_on_probation()) {
@@ -75,7 +77,7 @@ TEST(SpaceReserveTest, SlotsThatHaveMovedOffAServerOnProbationCountOnce) {
 class GrowingClusterTest : public testing::TestWithParam<uint64_t> {};
 
 TEST_P(GrowingClusterTest, WritesAreRefusedOnlyOnceTheSpaceIsUsed) {
-  SpaceBudgetFixture fixture({.drive_size = 2 * kDriveSize, .drive_bandwidth = GetParam()});
+  SpaceBudgetFixture fixture({.drive_size = 2 * kReserveDriveSize, .drive_bandwidth = GetParam()});
   fixture.fill_until_refused();
   for (int count = 0; count < 2; ++count) fixture.cluster.add_server();
   while (fixture.cluster.get_status()->copied_bytes() < 8 * kMiB) fixture.run_for(1s);

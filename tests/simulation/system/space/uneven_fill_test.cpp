@@ -4,7 +4,7 @@
 namespace dcfs {
 namespace {
 
-constexpr uint64_t kDriveSize = 32 * kMiB;
+constexpr uint64_t kUnevenFillDriveSize = 32 * kMiB;
 
 // Five servers are over 90% full, and four new ones are empty.
 class UnevenCluster : public SpaceBudgetFixture {
@@ -12,7 +12,7 @@ class UnevenCluster : public SpaceBudgetFixture {
   explicit UnevenCluster(const std::string& rebalance_mode)
       : SpaceBudgetFixture(
             {.server_count = 7,
-             .drive_size = kDriveSize,
+             .drive_size = kUnevenFillDriveSize,
              .settings = {
                  {"rebalance.mode", rebalance_mode}, {"layout.data_pieces", "3"}, {"layout.piece_size", "128KiB"}}}) {
     fill_until_refused();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/file_system_check.h"
+#include "admin/check/file_system_check.h"
 #include "simulation/system/support/test_client.h"
 
 namespace dcfs {

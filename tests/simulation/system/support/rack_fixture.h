@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/loss_report.h"
+#include "admin/status/loss_report.h"
 #include "simulation/system/support/space_budget_fixture.h"
 
 namespace dcfs {

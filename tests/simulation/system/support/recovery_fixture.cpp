@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "admin/recovery/backup.h"
-#include "cluster/generation.h"
+#include "admin/recovery/backup/backup.h"
+#include "cluster/recovery/generation.h"
 
 namespace dcfs {
 namespace {

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "admin/file_system_check.h"
+#include "admin/check/file_system_check.h"
 #include "admin/recovery/recovery.h"
 #include "simulation/system/support/test_client.h"
 #include "unit/raft/temporary_directory.h"

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "client/file_system.h"
-#include "fuse/coherence/split_io_tracker.h"
+#include "fuse/coherence/calls/split_io_tracker.h"
 #include "server/control_services.h"
 #include "server/data_services.h"
 #include "simulation/simulated_drive.h"

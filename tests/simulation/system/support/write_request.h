@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fuse/coherence/split_io_tracker.h"
+#include "fuse/coherence/calls/split_io_tracker.h"
 
 namespace dcfs {
 

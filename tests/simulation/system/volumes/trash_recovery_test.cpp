@@ -1,8 +1,8 @@
 // The trash in recoveries, with wrong clocks, and while its volume is deleted.
 #include <gmock/gmock.h>
 
-#include "admin/recovery/namespace_audit.h"
-#include "admin/upgrade.h"
+#include "admin/recovery/repair/namespace_audit.h"
+#include "admin/upgrade/upgrade.h"
 #include "simulation/system/support/trash_fixture.h"
 
 namespace dcfs {
