@@ -1,11 +1,11 @@
 # Independent audit
 
 Four audits, each by an author who had written none of the system. The question was whether real processes and real mounts keep the
-promises under faults and load. `docs/guarantees.md` lists the tests of each.
+promises under faults and load. `docs/user/guarantees.md` lists the tests of each.
 
 ## Fourth audit
 
-Of commits `994a761`, `1060d8d` and `453b37c`. The promises are P1 to P6 of `docs/guarantees.md`. The stress scenarios
+Of commits `994a761`, `1060d8d` and `453b37c`. The promises are P1 to P6 of `docs/user/guarantees.md`. The stress scenarios
 now give each server three drives and three data threads. Their workload adds `copy_file_range` between files with unsynced
 writes of another mount. `checker_test` shows that all ten checks can fail.
 
@@ -112,7 +112,7 @@ All on commit `43c03ba`, the frozen code. Names are scenarios of `tests/audit/sc
 | P1: synced data and metadata survive two losses, uncorrupted | `random_faults` on 14 servers, 5 servers, and 16 in 8 racks: two domains at a time killed, paused, wiped, rolled back (all, the replicas only, or a drive under a running server), corrupted or truncated, sometimes with a crash of all servers | 1,558,860 calls in 17 min; no wrong answer, error or overrun |
 | P1 to P3 by the product's checker | `dcfs bench faults --duration 10m --seed 901` | 605,929 operations, 131 faults, no violation |
 | P1: writes during an outage get full parity | The final read-back of every run with the workload; `losses_while_filling` | Kept |
-| P2: reads see acknowledged writes; blocks, names, sizes, appends and locks are coherent, also with libdcfs | The workload | Kept, within the kernel's limits that `docs/guarantees.md` lists |
+| P2: reads see acknowledged writes; blocks, names, sizes, appends and locks are coherent, also with libdcfs | The workload | Kept, within the kernel's limits that `docs/user/guarantees.md` lists |
 | Writes of different mounts to one block all survive | `many_writers`: 64 writers on 5 mounts, records of 1 byte to 1 MiB, two domains failing | Kept in 8 rounds |
 | P2: a client that loses writes is told | A paused mount with plain, duplicated, appending, mapped and truncated descriptors | Every `fsync`, `msync` and `close` failed |
 | Outages longer than the client's timeouts lose nothing synced | `long_outage`: all servers away for 28, 28 and 70 s | Kept |

@@ -18,7 +18,7 @@ The size must not grow during a call.
 | Fail the READ | The call returns the bytes before that page, which looks like the end of the file. |
 | **Keep the size, and answer with a snapshot of the last block** | Local to the mount. A call that reaches that block fetches it once for each version and open. |
 
-[kernel-cache.md](../docs/kernel-cache.md#cached-reads) has the protocol. `CachedSizes` works as before, towards `get_target_size()` instead of the known size.
+[mount.md](../docs/design/mount.md#cached-reads) has the protocol. `CachedSizes` works as before, towards `get_target_size()` instead of the known size.
 
 ## Why a change overtakes a call after 100 ms
 

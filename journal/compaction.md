@@ -3,7 +3,7 @@
 ## Problem
 
 Stripes are immutable. An `fsync` after a 100-byte append stores 12 KiB, and one live byte keeps a 10 MiB stripe. Stripes
-written during an outage are narrow, and 8+2 stripes cannot be rebuilt once fewer than ten domains are left. `docs/space.md`
+written during an outage are narrow, and 8+2 stripes cannot be rebuilt once fewer than ten domains are left. `docs/design/space.md`
 has the resulting rules. The alternatives below were rejected by argument; we did not build and measure them.
 
 ## Decisions
@@ -64,7 +64,7 @@ The Raft store fuzzer found one crash within 400 inputs: an invalid log base abo
 
 **The lowered threshold of `test_tiny_files_fill_the_last_space` is weaker.** This is the verdict of a reader who did not make
 the change. The failing version was never committed, so its threshold could not be compared. The test frees 25 MiB of raw
-space and demands that tiny files take 13 MiB. The difference is the 1/64 of the capacity, 12 MiB here, that `docs/space.md`
+space and demands that tiny files take 13 MiB. The difference is the 1/64 of the capacity, 12 MiB here, that `docs/design/space.md`
 lets other writers hold as credit. So the bound follows from the documented rule and not from a run, but that rule came from
 the fix for slow `ENOSPC`, and a leak of nearly half of the freed space would pass. The other checks are exact: only `write()`
 may fail, only with `ENOSPC`, within 10 s, and every accepted byte is read back. The rule has since been removed, and the

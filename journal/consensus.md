@@ -4,7 +4,7 @@
 
 Metadata must survive two faults, and one of them may be a replica that returns with an old disk and does not know it.
 Plain Raft then loses committed entries: the rolled-back replica and the two that never had an entry form a quorum.
-No fit C++ Raft library is packaged, so we wrote our own. `docs/raft.md` has the resulting rules. This entry says how
+No fit C++ Raft library is packaged, so we wrote our own. `docs/design/raft.md` has the resulting rules. This entry says how
 we reached them.
 
 ## The restart rule

@@ -12,6 +12,6 @@ One Python thread repeated each operation for 2 s. The figures are the mean time
 | Read 256 MiB, ms | 98, 90, 98 | 95, 81, 83 | |
 | Create a file of 4 KiB, ms | 2.9, 3.1, 3.2 | 2.9, 3.0, 2.8 | |
 
-The causes are inferred: the fixes were not timed one by one. The figures in [performance.md](../docs/performance.md) were not taken again.
+The causes are inferred: the fixes were not timed one by one. The figures in [performance.md](../docs/user/performance.md) were not taken again.
 
 Not timed: `scripts/demo`, mounts with root squash, fsspec transfers, and backups and revocations, which now call each server. The files in [bugs](bugs) have the costs in space and availability.

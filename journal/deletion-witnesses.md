@@ -15,7 +15,7 @@ of the recovery simulation lost a stripe that way, and a direct test lost 15 of 
 | The same, counting every silent server that a group lists | Failed two `CombinedFaultTest` cases with nine consecutive losses. |
 | A quorum of all but two failure domains | Not built. A recovery would need only three, but three simultaneous losses among 240 servers would stop all deletions. |
 | Each server or shard polls the witnesses | Not built. It takes a connection between every pair of servers. |
-| **The manager's leader polls a replicated, changing list of witnesses** | Chosen. [docs/recovery.md](../docs/recovery.md#deletions) has the rules. |
+| **The manager's leader polls a replicated, changing list of witnesses** | Chosen. [recovery.md](../docs/design/recovery.md#deletions) has the rules. |
 
 ## Why it is safe
 

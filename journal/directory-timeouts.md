@@ -3,7 +3,7 @@
 ## Problem
 
 A path walk sent GETATTR and LOOKUP for each name. A warm `stat` at depth 8 now sends 2 requests.
-In five interleaved batches on 32 cores with a load average of 70, it took 267 µs (202 to 527) before, and 40 µs (24 to 53) with this change alone. [kernel-cache.md](../docs/kernel-cache.md#directories) has the rules.
+In five interleaved batches on 32 cores with a load average of 70, it took 267 µs (202 to 527) before, and 40 µs (24 to 53) with this change alone. [mount.md](../docs/design/mount.md#directories) has the rules.
 
 ## Options
 

@@ -65,12 +65,12 @@ of the rebuild, and the servers used 7 to 8 cores, against 2 before it. 120 serv
 At cfcb318 on an idle 32-core machine, 1,000 servers started in 52 s and rebuilt in 68 s, against a limit of 47 s, on 17 to 26 cores. The
 p99 of single seconds, sampled every fourth, was 2.4 s just after the start of the rebuild, then 1.1 s, and then at most 0.9 s, against
 0.67 s while healthy. At this size a server is connected in advance to only 57 peers, so handshakes are the likely cause. Planning
-the tasks during the grace period would let the workers connect first. The figures for 240 x 24 in `docs/scaling.md` precede the
+the tasks during the grace period would let the workers connect first. The figures for 240 x 24 in `docs/user/performance.md` precede the
 server's data threads and the last changes to the background limiter.
 
 ## Separate machines
 
-The method is in `docs/scaling.md`. Each row is one run, with links of 42 Mbit/s unless it says otherwise.
+The method is in `docs/user/performance.md`. Each row is one run, with links of 42 Mbit/s unless it says otherwise.
 
 | Code | Servers | Limit ratio | p99 ratio | Checkpoint ratio |
 | --- | --- | --- | --- | --- |

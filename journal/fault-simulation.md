@@ -3,7 +3,7 @@
 ## Problem
 
 Every component had passed its own tests, and the system rode through a server loss. Nothing had combined faults across
-components, or judged what clients saw meanwhile. [docs/fault-simulation.md](../docs/fault-simulation.md) describes the
+components, or judged what clients saw meanwhile. [testing.md](../docs/design/testing.md#fault-simulation) describes the
 result.
 
 ## Decisions
@@ -103,7 +103,7 @@ By a reader who made none of the changes, from the commits; nothing was rerun.
 **The exemption for `O_SYNC` is weaker, and weaker than P2.** P2 lets a failed client lose unsynced writes, but not tear a
 block. The checker was right, and now excuses a limit of the product. It applies only to a write that is synchronous, cut
 and failed, and only in the check for torn blocks. It is wider than "exactly that case": it excuses every block of that
-write instead of the cut one, and any failure instead of one between the two requests. `docs/client.md` states the limit.
+write instead of the cut one, and any failure instead of one between the two requests. `docs/design/client.md` states the limit.
 
 **The wait of 6 minutes for space is weaker by a minute, and the old one was wrong.** A crashed client's session closes more
 than 5 minutes after its expiry, and the purge follows, so a correct system could fail. The result must still be exactly 0

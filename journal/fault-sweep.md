@@ -88,7 +88,7 @@ The fixes were measured in these groups, not one by one.
 ## Slow leaders
 
 A leader with a round trip of up to 800 ms keeps its quorum, and every operation on its shard takes several round trips.
-[docs/raft.md](../docs/raft.md#slow-replicas) has the rule.
+[raft.md](../docs/design/raft.md#slow-replicas) has the rule.
 
 | Option | Verdict |
 | --- | --- |

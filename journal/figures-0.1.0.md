@@ -5,7 +5,7 @@ The performance page of commit `3edd1cc`. Its memory drives bypassed io_uring, a
 ## The reference run
 
     scripts/measure-rebuild OUTPUT_DIRECTORY reference
-    scripts/plot_rebuild.py timeline docs/images/rebuild-timeline.svg OUTPUT_DIRECTORY/reference.json
+    scripts/plot_rebuild.py timeline journal/images/rebuild-timeline.svg OUTPUT_DIRECTORY/reference.json
 
 24 servers each hold 2 GiB on a drive of 50 MiB/s, readers use 20% of that, and the grace period is 10 s. These are two runs with default
 settings on an idle virtual machine with 32 AMD EPYC cores. Both were valid. The plot is of the second.
@@ -25,7 +25,7 @@ settings on an idle virtual machine with 32 AMD EPYC cores. Both were valid. The
 | Checkpoint time, rebuild over healthy | 1.3 | 1.17; 1.17 |
 | Reader p99, checkpoint over healthy | 2 | 1.75; **2.6** |
 
-![Reader latency and stripes at risk during one rebuild](../docs/images/rebuild-timeline.svg)
+![Reader latency and stripes at risk during one rebuild](images/rebuild-timeline.svg)
 
 ## Other loads and bottlenecks
 
@@ -87,7 +87,7 @@ urgent one is guaranteed 50%. The limit counts three block operations for the pi
 ## Rebuild time and cluster size
 
     scripts/measure-rebuild OUTPUT_DIRECTORY servers-16 servers-32 servers-64 servers-128
-    scripts/plot_rebuild.py scaling docs/images/rebuild-scaling.svg OUTPUT_DIRECTORY/servers-*.json
+    scripts/plot_rebuild.py scaling journal/images/rebuild-scaling.svg OUTPUT_DIRECTORY/servers-*.json
 
 So that 128 servers fit on one machine, the drives have 1 MiB/s and the pieces 32 KiB, with Reed-Solomon.
 
@@ -97,7 +97,7 @@ So that 128 servers fit on one machine, the drives have 1 MiB/s and the pieces 3
 | Limit, s | 37.1 | 17.8 | 8.5 | 4.3 |
 | Speedup (goal 1.8) | | 1.99 | 2.09 | 1.85 |
 
-![Rebuild time against the number of servers](../docs/images/rebuild-scaling.svg)
+![Rebuild time against the number of servers](images/rebuild-scaling.svg)
 
 These runs do not meet the p99 condition: their rebuild p99 is about 90 ms, 2 to 7 times the healthy one. The smallest slice, 16 KiB,
 takes 16 ms on such a drive.
@@ -224,7 +224,7 @@ alternating runs of both systems with this benchmark, on a saturated machine tha
 
 The limit is latency. A new file waits for two Raft rounds of about 1 ms each, one round of piece writes and about twenty FUSE
 requests, all in series. Every `close` is durable, which Ceph's is not. A removal waits for one round. For many small files, use many
-processes, or [the library](../docs/library.md).
+processes, or [the library](../docs/user/library.md).
 
 Cost at ten times the size, in single runs on a busy machine:
 

@@ -67,7 +67,7 @@ dcfs bench ride-through --mounts A,B --config client.toml --external-fault --cli
 The clients meet in the file system, and the one with index 0 reports. With `--external-fault` it prints when to fail a
 server, and when to fail two more before the read-back. `--start-delay` leaves time to lower the throttles with `SIGHUP`.
 
-![Rebuild time against the number of machines](../docs/images/rebuild-machines.svg)
+![Rebuild time against the number of machines](images/rebuild-machines.svg)
 
 | Machines | Fault | Lost | Rebuild | Limit | Ratio | Busiest survivor | Reader p99: healthy, rebuild |
 | --- | --- | --- | --- | --- | --- | --- | --- |

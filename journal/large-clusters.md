@@ -74,7 +74,7 @@ with such drives and one piece for each reached a ratio of 4.8, so this setting 
 
 ## The slow rebuild on 1,000 servers
 
-Three more runs used an idle 32-core machine, with the commands in [docs/scaling.md](../docs/scaling.md), debug logs, and a sample of
+Three more runs used an idle 32-core machine, with the commands in [architecture.md](../docs/design/architecture.md#scaling), debug logs, and a sample of
 each server's CPU time every 2 s. The third is an experiment that was not merged: servers wait 800 ms instead of 100 ms between their
 requests for the manager's map (`kMapIntervalPerServer` times eight in `ClusterClient::follow_map`).
 

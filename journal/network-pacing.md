@@ -15,7 +15,7 @@ not results. **Simulated** runs are `LinkPacingTest`: 12 servers at 20 MiB/s, RP
 ## Two controllers
 
 - **Paced credit**, which is kept. The sender releases fragments at its link's estimated rate, after client reads. The receiver
-  grants credit at its own. [wire-format.md](../docs/wire-format.md#pacing) describes it.
+  grants credit at its own. [network.md](../docs/design/network.md#pacing) describes it.
 - **A delay-based window** per connection, as in LEDBAT, with a target of 2 ms and no pacing: commit 72d78a8. It uses the same
   frames and kernel timestamps. Its constants were not tuned.
 

@@ -1,6 +1,6 @@
 # Why several bugs of clients are open
 
-[Known issues](../docs/known-issues.md) describes them. U8 and E36 have files of their own: [fsync](bugs/fsync-ignores-other-clients.md) and [the heap](bugs/library-heap-exhaustion.md).
+[Known issues](../docs/user/known-issues.md) describes them. U8 and E36 have files of their own: [fsync](bugs/fsync-ignores-other-clients.md) and [the heap](bugs/library-heap-exhaustion.md).
 Nothing was built for those below. In most, the shard cannot tell a client that has failed from one that still has data, a lock or pages, and a shorter wait would risk those.
 
 | Id | Why | Expected failure |

@@ -1,6 +1,6 @@
 # Leads that nobody has followed
 
-They come from the testers and developers (models) of releases 0.5.0 to 0.5.3. None has been shown on real processes unless it says so. The bugs that have are [known issues](../docs/known-issues.md).
+They come from the testers and developers (models) of releases 0.5.0 to 0.5.3. None has been shown on real processes unless it says so. The bugs that have are [known issues](../docs/user/known-issues.md).
 [open-mount-limits.md](open-mount-limits.md) and [open-client-limits.md](open-client-limits.md) have the reasons for several open bugs, and [checks-of-0.5.3.md](checks-of-0.5.3.md) says which fixes no tester has tried.
 
 ## Proposed fixes of open bugs

@@ -12,7 +12,7 @@ Only hedges had a budget.
 
 ## Design
 
-`docs/client.md` has the rules. Three ideas replace the old ones.
+`docs/design/client.md` has the rules. Three ideas replace the old ones.
 
 - **Ask, instead of timing out.** A probe returns each drive's completed bytes and stall time. Counting only the client's own
   acknowledgements was rejected: with enough clients, a fair queue gives each none for a minute.

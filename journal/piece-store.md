@@ -3,7 +3,7 @@
 ## Problem
 
 A drive of 64 MiB to many TB holds immutable pieces of 4 KiB to 1 MiB. The index must load without reading data, survive
-power loss, report damage instead of hiding it, and keep working when the drive is full. `docs/drive-format.md` has the
+power loss, report damage instead of hiding it, and keep working when the drive is full. `docs/design/formats.md` has the
 result. The alternatives in the next section were rejected by reasoning, not built.
 
 ## Decisions

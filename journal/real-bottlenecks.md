@@ -40,7 +40,7 @@ The history has no violation with `--clock-error 10ms` or `50ms`. With 2 ms it h
 
 ### With one piece thread
 
-`3edd1cc` and `337aeac` alternated three times on an idle 32-core machine, with the commands of `docs/performance.md`. The virtual processors
+`3edd1cc` and `337aeac` alternated three times on an idle 32-core machine, with the commands of `docs/user/performance.md`. The virtual processors
 waited for their host for 29 to 68 s in the old runs, and 119 to 244 s in the new ones.
 
 | Case | Figure | 0.1.0 | `337aeac` |

@@ -17,7 +17,7 @@ Small clusters keep direct calls, which have one hop less and one server less to
 
 ## Steps
 
-All runs are single ones on a busy machine, with 24 servers. The old version did not run beside them. [docs/relays.md](../docs/relays.md) has the final figures.
+All runs are single ones on a busy machine, with 24 servers. The old version did not run beside them. [network.md](../docs/design/network.md#relays) has the final figures.
 
 - **Scans.** With relays and 8,000 sessions, the periodic visits of all sessions took over a fifth of the busiest thread, in cache misses. They now compare one contiguous array of times, and visit only late or recalled sessions.
 - **Openings** searched all sessions for a repeated request, which is quadratic. They use an index. That gain was not measured alone.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Plots reports of `dcfs bench ride-through --json` for docs/performance.md. Needs python3-matplotlib."""
+"""Plots reports of `dcfs bench ride-through --json` for docs/user/performance.md. Needs python3-matplotlib."""
 
 import argparse
 import json

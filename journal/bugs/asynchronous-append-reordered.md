@@ -5,5 +5,5 @@
   no fault.
 - **Cause.** The kernel sends all parts of an asynchronous write at once, and each went to the end of the file whenever it ran.
 - **Fix.** The parts of an append are applied in the order of their arrival, and hold the end of the file in between
-  ([client.md](../../docs/client.md#calls-that-the-kernel-splits-inside-a-block)).
+  ([mount.md](../../docs/design/mount.md#calls-that-the-kernel-splits-inside-a-block)).
 - **Test.** `test_the_parts_of_an_asynchronous_append_stay_in_order`.

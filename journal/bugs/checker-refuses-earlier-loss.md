@@ -5,7 +5,7 @@
 **Symptom:** An `fsync` gave `EIO` 10 s after its client's outage had ended.
 
 **Cause:** The checker was wrong. Client 2 was cut off from the drives from 1001.92 to 1031.55. Its `fsync` of handle 3 timed out at 1028.89 with the writes still buffered, and the shard revoked their lease at 1028.93.
-No later call used that handle. Handle 35 was opened at 1036.84. Its first `fsync` reported the loss, as [posix.md](../../docs/posix.md) promises, and its second succeeded. The checker allowed only the failures of handles that were open in an outage.
+No later call used that handle. Handle 35 was opened at 1036.84. Its first `fsync` reported the loss, as [posix.md](../../docs/user/posix.md) promises, and its second succeeded. The checker allowed only the failures of handles that were open in an outage.
 
 **Fix:** It also allows `EIO` from the first `fsync` of a file after one through another handle of the same client has timed out. The proposed rule ignored the successful calls in between, and so would have excused
 one false error at any later time. The reviewer narrowed it.

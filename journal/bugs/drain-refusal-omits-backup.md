@@ -4,6 +4,6 @@
 
 **Cause.** The latest metadata backup pins the wide stripes, so their groups stay.
 
-**Fix.** The refusal and docs/operations.md say to back up again. The refusal itself is right.
+**Fix.** The refusal and docs/operator/operations.md say to back up again. The refusal itself is right.
 
 **Test.** `ADrainThatPinnedWideStripesPreventSaysSoAndSucceedsAfterTheNextBackup`.

@@ -4,7 +4,7 @@
 
 | Commit | What was eased | Result |
 | --- | --- | --- |
-| `74335dc` | 1,500 small appends became up to 4 extents, not 1 | The original gives 2, and was wrong: a pass copies at most 1,024 extents at once, and two extents are within the bound of docs/space.md. `SmallAppendTest` now requires exactly 1 for 1,024 extents, and exactly 2 for 1,501. |
+| `74335dc` | 1,500 small appends became up to 4 extents, not 1 | The original gives 2, and was wrong: a pass copies at most 1,024 extents at once, and two extents are within the bound of docs/design/space.md. `SmallAppendTest` now requires exactly 1 for 1,024 extents, and exactly 2 for 1,501. |
 | `5b8ba9e` | `TinyFilesMeetTheLimitInWrite` had drives of 8 MiB, not 16 | Restored. It passes. |
 | `9fbe422` | Missed deletions were found after 12 s, not 5 s | The original is back as `DeletionsThatWereMissedDuringAnAbsenceAreFoundWithin5Seconds`, and passes. The other test stays for the second sweep. |
 | `9fbe422` | The fault simulation waited 6 minutes for all space, not 5 | Not restored. A crashed client's files are kept for 5 minutes, and a failover starts that time again, so 5 cannot suffice. |

@@ -10,4 +10,4 @@
 
 **Test.** `FiveServerModeTest.ARunningServerInMaintenanceTakesWritesWhileOthersAreDown`.
 
-**A later lead** (a model, by reading): with exactly four domains that have drives, a server in maintenance takes writes without any further fault. That is this rule, and docs/operations.md states it. Nothing was changed.
+**A later lead** (a model, by reading): with exactly four domains that have drives, a server in maintenance takes writes without any further fault. That is this rule, and docs/operator/operations.md states it. Nothing was changed.

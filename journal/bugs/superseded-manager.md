@@ -1,6 +1,6 @@
 # Servers obeyed a superseded manager
 
-- **Found by** the recovery tester (a model), with the five seeds of docs/deploy.md.
+- **Found by** the recovery tester (a model), with the five seeds of docs/operator/deploy.md.
 - **Symptom.** After `recover-quorum`, the removed servers booted at a later power cut and elected the old manager. The others
   registered with it and deleted up to 57 of 100 synced files. Five seeds that returned after a `restore` ran a second manager for good.
 - **Cause.** A stored generation only deleted the server's own replicas. Leaders and maps were checked against the map, which is empty

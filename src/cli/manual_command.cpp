@@ -34,7 +34,7 @@ The default of \fB\-\-config\fR for commands that talk to a cluster. Without it,
 .B DCFS_LOG_LEVEL
 debug, info, warning or error.
 .SH SEE ALSO
-The guides in /usr/share/doc/dcfs, starting with deploy.md.
+The guides in /usr/share/doc/dcfs, starting with operator/deploy.md.
 )";
 
 std::string escape_roff(std::string_view text) {

@@ -35,7 +35,7 @@ Status run_mount(const std::filesystem::path& config_path, const MountArguments&
   DCFS_RETURN_IF_ERROR(check_mount_point(arguments.mount_point));
   if (const Status status = check_mount_privileges(); !status.is_ok() && !fuse_options.is_unprivileged) {
     return make_error(status.get_code(),
-                      "{}. Mount as root on the host, or pass -o {} and accept the limits in docs/posix.md",
+                      "{}. Mount as root on the host, or pass -o {} and accept the limits in docs/user/posix.md",
                       status.get_message(), kUnprivilegedMountOption);
   }
   if (!arguments.is_foreground) {

@@ -2,7 +2,7 @@
 
 #include "codec/coding_program.h"
 
-// The Clay codes with n = 10 or 11, k = 8 and d = 9 (Vajha et al., "Clay Codes", FAST 2018). docs/stripe-format.md
+// The Clay codes with n = 10 or 11, k = 8 and d = 9 (Vajha et al., "Clay Codes", FAST 2018). docs/design/formats.md
 // defines them.
 namespace dcfs {
 

@@ -7,7 +7,7 @@
 #include "drive/extent.h"
 #include "drive/piece_types.h"
 
-// The records and blocks of the index journal, as docs/drive-format.md specifies them.
+// The records and blocks of the index journal, as docs/design/formats.md specifies them.
 namespace dcfs::drive {
 
 // How a piece is stored: its data blocks, then its checksum blocks. A small piece has no checksum blocks, because they

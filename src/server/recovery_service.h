@@ -6,7 +6,7 @@
 
 namespace dcfs {
 
-// Serves the recovery commands. Its lock lets only one of them found Raft groups at a time. See docs/recovery.md.
+// Serves the recovery commands. Its lock lets only one of them found Raft groups at a time (docs/design/recovery.md).
 class RecoveryService {
  public:
   RecoveryService(ClusterClient& cluster, RaftHost& raft, GenerationService& generations,

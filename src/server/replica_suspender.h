@@ -5,7 +5,7 @@
 namespace dcfs {
 
 // Keeps this server's replicas of the groups that a recovery replaces from voting and appending. No timer ends a
-// suspension: a replica resumes once no server can start the new generation any more. See docs/recovery.md.
+// suspension: a replica resumes once no server can start the new generation any more. See docs/design/recovery.md.
 class ReplicaSuspender {
  public:
   ReplicaSuspender(RpcEndpoint& endpoint, RaftHost& raft) : endpoint_(endpoint), raft_(raft) {}

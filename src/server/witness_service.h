@@ -4,7 +4,8 @@
 
 namespace dcfs {
 
-// Tells the manager's leader whether this server knows of a recovery that the leader does not. See docs/recovery.md.
+// Tells the manager's leader whether this server knows of a recovery that the leader does not.
+// See docs/design/recovery.md.
 class WitnessService {
  public:
   WitnessService(RpcEndpoint& endpoint, RaftHost& raft, GenerationService& generations, ServerId server_id)

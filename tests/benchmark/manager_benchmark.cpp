@@ -1,5 +1,5 @@
 // Loads the manager of a real cluster of five servers with modelled servers and clients, over loopback TLS, and loses
-// one of those servers. docs/scaling.md has the commands. The cluster is of no further use afterwards.
+// one of those servers. docs/user/performance.md has the commands. The cluster is of no further use afterwards.
 #include <CLI/CLI.hpp>
 #include <ctime>
 #include <deque>

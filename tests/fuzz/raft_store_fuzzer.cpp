@@ -35,7 +35,7 @@ std::string generate_record(MessageGenerator& generator) {
   return record.SerializeAsString();
 }
 
-// The keys are those of docs/raft.md.
+// The keys are those of docs/design/raft.md.
 WriteBatch generate_damage(FuzzedDataProvider& input, MessageGenerator& generator) {
   WriteBatch batch;
   uint64_t log_index = 1;

@@ -1,4 +1,4 @@
-/* A model of the election, recovery, commit and membership rules of docs/raft.md. check-model runs it.
+/* A model of the election, recovery, commit and membership rules of docs/design/raft.md. check-model runs it.
  *
  * Initially, replicas 0 to 4 are voters, replica 5 is a learner, and replica 0 leads term 1. The model has no clock: any replica
  * can campaign at any time, and any timeout of a cold election can expire at once, except that of a silent voter, which

@@ -9,7 +9,8 @@ namespace dcfs::projection {
 struct ProjectionOptions;
 struct Code;
 
-// The clients, and the processor time that their traffic costs. The costs are measurements: see docs/scaling.md.
+// The clients, and the processor time that their traffic costs. The costs are measurements: see
+// docs/user/performance.md.
 struct ClientOptions {
   uint32_t client_count = 2000;
   double cores_per_client = 4;

@@ -29,7 +29,7 @@ struct RecoveryOptions {
 // Bootstraps every Raft group that has lost its quorum anew, from its most advanced survivor or from the backup,
 // repairs the namespace, and leaves garbage collection off. It can be interrupted and run again. Returns kAlreadyExists
 // if there is nothing to recover, except in the dry run of a restore. Requires the administrator role.
-// docs/recovery.md describes the steps.
+// docs/design/recovery.md describes the steps.
 Task<Status> recover_metadata(ClusterClient& cluster, RecoveryOptions options);
 
 }  // namespace dcfs::recovery

@@ -13,7 +13,7 @@
 
 namespace dcfs::client {
 
-// The format of the state that a mount passes to its next program (docs/mount-upgrade.md). A record is a field count
+// The format of the state that a mount passes to its next program (docs/design/mount.md). A record is a field count
 // and that many fields, and a reader keeps the default of each field that it does not get. So fields may only be
 // appended. Increment this version in each release that does so: a program refuses a later version than its own.
 inline constexpr uint64_t kStateVersion = 2;

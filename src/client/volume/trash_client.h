@@ -6,7 +6,7 @@
 
 namespace dcfs {
 
-// The trash, as one user sees it: root has access to all entries, and others to their own. See docs/trash.md.
+// The trash, as one user sees it: root has access to all entries, and others to their own. See docs/operator/teams.md.
 class TrashClient {
  public:
   using Entry = proto::ListTrash::Entry;

@@ -2,7 +2,7 @@
 
 #include "cluster/cluster_client.h"
 
-// The rights of the keys that the cluster map registers. See docs/credentials.md.
+// The rights of the keys that the cluster map registers. See docs/operator/teams.md.
 namespace dcfs {
 
 namespace features {

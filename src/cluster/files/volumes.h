@@ -3,7 +3,7 @@
 #include "cluster/cluster_client.h"
 #include "proto/volumes.pb.h"
 
-// What clients and shards share about volumes. See docs/volumes.md.
+// What clients and shards share about volumes. See docs/operator/teams.md.
 namespace dcfs {
 
 namespace features {

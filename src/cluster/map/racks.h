@@ -8,7 +8,7 @@
 #include "cluster/map/cluster_map.h"
 #include "placement/rack_set.h"
 
-// Racks that are not failure domains: see docs/racks.md.
+// Racks that are not failure domains: see docs/operator/racks.md.
 namespace dcfs {
 
 namespace features {

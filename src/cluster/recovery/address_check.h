@@ -6,7 +6,7 @@
 #include "runtime/rpc/rpc.h"
 
 // A rehearsal shares the credentials, the server ids and the drives' ids with its original. So a process without a
-// lineage has only addresses to tell which of them it belongs to. See docs/recovery.md.
+// lineage has only addresses to tell which of them it belongs to. See docs/design/recovery.md.
 namespace dcfs {
 
 // Succeeds if each of `seeds` is in the map of the rehearsal, answers as one of its servers, or was listed for its

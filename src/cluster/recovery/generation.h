@@ -3,7 +3,7 @@
 #include "cluster/map/cluster_map.h"
 #include "cluster/recovery/lineage.h"
 
-// What the recovery of a Raft group means for the rest of the cluster. See docs/recovery.md.
+// What the recovery of a Raft group means for the rest of the cluster. See docs/design/recovery.md.
 namespace dcfs {
 
 // Each generation of a Raft group owns this many terms, from a multiple of it.

@@ -7,7 +7,7 @@
 
 namespace dcfs {
 
-// The identity of a file system. Each `dcfs init` and each copy has its own. See docs/recovery.md.
+// The identity of a file system. Each `dcfs init` and each copy has its own. See docs/design/recovery.md.
 struct Lineage {
   uint64_t id = 0;
   std::set<uint64_t> ancestor_ids;

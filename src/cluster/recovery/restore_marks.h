@@ -5,7 +5,7 @@
 #include "cluster/map/cluster_map.h"
 #include "proto/recovery.pb.h"
 
-// The facts that data drives keep for a recovery whose source precedes them. See docs/recovery.md.
+// The facts that data drives keep for a recovery whose source precedes them. See docs/operator/recovery.md.
 namespace dcfs {
 
 inline constexpr int kMaxMarkedEvictionCount = 24;

@@ -4,7 +4,7 @@
 
 #include "cluster/map/cluster_map.h"
 
-// The one definition of a quorum that deletions and recoveries share. See docs/recovery.md.
+// The one definition of a quorum that deletions and recoveries share. See docs/design/recovery.md.
 namespace dcfs {
 
 using Witnesses = google::protobuf::RepeatedPtrField<proto::WitnessSet::Witness>;

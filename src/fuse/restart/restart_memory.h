@@ -17,7 +17,7 @@ namespace dcfs::fuse {
 class RequestSlots;
 
 // The memfd that all processes and programs of one mount share, so that a successor can continue after a crash
-// (docs/mount-restart.md). It is sparse: only the used part of each region takes memory.
+// (docs/design/mount.md). It is sparse: only the used part of each region takes memory.
 class RestartMemory {
  public:
   static constexpr size_t kLogSize = 2 * kGiB;

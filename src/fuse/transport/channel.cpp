@@ -226,7 +226,7 @@ Status Channel::mount_session(const std::filesystem::path& mount_point, const Ke
     if (!fuse_options.is_unprivileged) {
       return make_error(connection.get_code(),
                         "sync and syncfs commit nothing without a loop device: {}. Load the module loop and allow "
-                        "access to /dev/loop*, or pass -o {} and accept the limits in docs/posix.md",
+                        "access to /dev/loop*, or pass -o {} and accept the limits in docs/user/posix.md",
                         reason, kUnprivilegedMountOption);
     }
     if (fuse_options.has_sync_mode) {

@@ -21,7 +21,7 @@ struct UpgradeOptions {
 };
 
 // Replaces the program of a mount's process by execve(2), at a moment when nothing is in progress
-// (docs/mount-upgrade.md). After any failure the present program continues.
+// (docs/design/mount.md). After any failure the present program continues.
 class MountUpgrader : public Channel::Filter {
  public:
   MountUpgrader(RequestServer& server, FileSystem& file_system, Channel& channel, const SupervisorProcess& supervisor,

@@ -23,7 +23,7 @@ struct WitnessPollerOptions {
 };
 
 // Obtains the witnesses' confirmation of deletions, and keeps the witness set in line with the servers that are not
-// out. docs/recovery.md has the protocol.
+// out. docs/design/recovery.md has the protocol.
 class WitnessPoller {
  public:
   // Returns once the edit is applied.

@@ -7,7 +7,7 @@
 #include "proto/storage.pb.h"
 #include "runtime/async/traffic_class.h"
 
-// When a group needs a task, and how its record changes as tasks start and end. docs/failure-handling.md has the rules
+// When a group needs a task, and how its record changes as tasks start and end. docs/design/rebuild.md has the rules
 // as a table.
 namespace dcfs::manager {
 

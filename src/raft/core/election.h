@@ -8,7 +8,7 @@
 
 namespace dcfs::raft {
 
-// Counts the votes of one election or pre-vote, by the election rule of docs/raft.md.
+// Counts the votes of one election or pre-vote, by the election rule of docs/design/raft.md.
 class Election {
  public:
   enum class Kind : uint8_t {

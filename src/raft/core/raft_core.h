@@ -12,7 +12,7 @@ namespace dcfs::raft {
 // The Raft protocol of one replica, as a state machine that neither waits nor communicates. The driver passes in
 // messages and the time, calls poll() after every input and sync and at get_deadline(), and sends what it returns.
 //
-// Every replica starts out recovering, because its disk may be old or empty. docs/raft.md has the rules.
+// Every replica starts out recovering, because its disk may be old or empty. docs/design/raft.md has the rules.
 class RaftCore {
  public:
   RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed, TimePoint now,

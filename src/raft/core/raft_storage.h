@@ -10,8 +10,8 @@
 
 namespace dcfs::raft {
 
-// The persistent state of one replica: hard state, log and applied state, in one key-value store (docs/raft.md has the
-// format). No method waits. Updates are visible at once, and durable after the driver's next sync.
+// The persistent state of one replica: hard state, log and applied state, in one key-value store (docs/design/raft.md
+// has the format). No method waits. Updates are visible at once, and durable after the driver's next sync.
 class RaftStorage {
  public:
   // What a sync has made durable.

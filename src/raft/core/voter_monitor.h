@@ -8,7 +8,7 @@
 namespace dcfs::raft {
 
 // What a replica without a leader has learned about the other voters from its own vote requests. It decides which
-// voters a cold election may omit. docs/raft.md has the table of states.
+// voters a cold election may omit. docs/design/raft.md has the table of states.
 //
 // Absence is measured in consecutive round trips to a quorum, at most one for each heartbeat interval, and never in
 // elapsed time. A replica that is paused or isolated therefore declares no other voter absent.

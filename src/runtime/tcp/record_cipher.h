@@ -11,7 +11,7 @@ struct gcry_cipher_handle;
 namespace dcfs::tcp {
 
 // One direction of a connection's records: AES-128-OCB (RFC 7253) with the nonces and key updates of
-// docs/wire-format.md. A record passes through it in parts. The size of each part but the last must be a multiple of
+// docs/design/formats.md. A record passes through it in parts. The size of each part but the last must be a multiple of
 // kCipherBlockSize.
 class RecordCipher {
  public:

@@ -7,7 +7,7 @@
 #include "runtime/async/traffic_class.h"
 #include "runtime/rpc/frame.h"
 
-// The bytes on a TCP connection, as specified in docs/wire-format.md. Every function is pure.
+// The bytes on a TCP connection, as specified in docs/design/formats.md. Every function is pure.
 namespace dcfs::tcp {
 
 inline constexpr uint8_t kWireVersion = 2;

@@ -1,4 +1,4 @@
-"""A rehearsal or a moved copy and its original ignore each other. See docs/recovery.md, Rehearsals."""
+"""A rehearsal or a moved copy and its original ignore each other. See docs/operator/recovery.md, Rehearsals."""
 
 import json
 import re

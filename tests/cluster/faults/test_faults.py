@@ -1,4 +1,4 @@
-"""The promises of docs/guarantees.md under specific faults. test_latency.py checks the latency bounds."""
+"""The promises of docs/user/guarantees.md under specific faults. test_latency.py checks the latency bounds."""
 
 import errno
 import itertools

@@ -1,4 +1,4 @@
-"""Open bugs that docs/guarantees.md and the other pages list as limits. Each test asserts the promised behaviour."""
+"""Open bugs that docs/user/guarantees.md and other pages list as limits. Each test asserts the promised behaviour."""
 
 import contextlib
 import mmap

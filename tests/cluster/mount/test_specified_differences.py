@@ -1,4 +1,4 @@
-"""Differences from a local file system that the kernel imposes, as docs/posix.md specifies them."""
+"""Differences from a local file system that the kernel imposes, as docs/user/posix.md specifies them."""
 
 import fcntl
 import mmap

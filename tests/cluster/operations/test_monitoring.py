@@ -106,7 +106,7 @@ def test_the_packaged_monitor_outlasts_the_shared_client(cluster, tmp_path, monk
     cluster.config.write_text(cluster.config.read_text().replace("client.pem", "administrator.pem"))
     cluster.run_client_command("credential revoke", "shared-client")
     text = "".join(
-        (REPOSITORY / name).read_text() for name in ("packaging/dcfs-monitor.service", "docs/credentials.md")
+        (REPOSITORY / name).read_text() for name in ("packaging/dcfs-monitor.service", "docs/operator/teams.md")
     )
     for name, source in re.findall(r"LoadCredential=([\w.]+):/etc/dcfs/([\w.]+)", text):
         shutil.copy(next(cluster.directory.rglob(source)), tmp_path / name)

@@ -1,4 +1,4 @@
-"""Roles, encryption and connection limits, observed on the wire of a running cluster (docs/wire-format.md)."""
+"""Roles, encryption and connection limits, observed on the wire of a running cluster (docs/design/network.md)."""
 
 import contextlib
 import os

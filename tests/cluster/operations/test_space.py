@@ -15,7 +15,7 @@ from system_calls import BLOCK_SIZE, open_descriptor, transfer_asynchronously
 from test_mapping_races import requires_x86_64
 
 MAX_CALL_SECONDS = 10
-MAX_RAW_BYTES_PER_LIVE_BYTE = 1.7  # See docs/space.md.
+MAX_RAW_BYTES_PER_LIVE_BYTE = 1.7  # See docs/design/space.md.
 PATTERN = make_data(11 * MIB, 1)
 
 

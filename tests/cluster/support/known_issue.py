@@ -1,4 +1,4 @@
-"""Expected failures that accept only the one failure that docs/known-issues.md describes."""
+"""Expected failures that accept only the one failure that docs/user/known-issues.md describes."""
 
 import contextlib
 

@@ -91,7 +91,7 @@ RecordCipher::Secret expand_with_hkdf(RecordCipher::Secret secret, std::string_v
   return secret;
 }
 
-// Follows docs/wire-format.md with OpenSSL's implementations of OCB and HKDF.
+// Follows docs/design/formats.md with OpenSSL's implementations of OCB and HKDF.
 TEST_F(RecordConnectionTest, RecordsAndKeyUpdatesMatchTheSpecification) {
   constexpr size_t kRecordsPerKey = 300;
   secrets_.bytes_per_key = kRecordsPerKey * kRecordSize;

@@ -7,7 +7,7 @@
 #include "common/ids.h"
 #include "proto/recovery.pb.h"
 
-// The file format of a metadata backup. docs/recovery.md describes it.
+// The file format of a metadata backup. docs/design/formats.md describes it.
 namespace dcfs::recovery {
 
 // Writes a backup to a temporary file of mode 0600 beside `path`. Without finish(), it leaves nothing behind.

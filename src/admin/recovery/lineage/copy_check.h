@@ -2,7 +2,7 @@
 
 #include "admin/recovery/cluster_survey.h"
 
-// Keeps a recovery from combining a copy of a cluster with its original. See docs/recovery.md.
+// Keeps a recovery from combining a copy of a cluster with its original. See docs/operator/recovery.md.
 namespace dcfs::recovery {
 
 // True if `server` has a map, a generation or a replica of some lineage.

@@ -22,7 +22,7 @@ struct DirectoryTimeoutOptions {
   size_t max_entry_count = 32;  // In one directory. Each GETATTR of that directory checks them all.
 };
 
-// Lets the kernel cache the entries and attributes of directories, within their read leases (docs/kernel-cache.md).
+// Lets the kernel cache the entries and attributes of directories, within their read leases (docs/design/mount.md).
 //
 // The kernel needs valid attributes of a directory before it uses any entry in it. So a change invalidates only those
 // attributes, which takes no lock, and the next GETATTR waits until the outdated entries have expired.

@@ -8,7 +8,7 @@
 #include "metadata/range.h"
 #include "metadata/state/schema.h"
 
-// Decides what to compact and when, without I/O. docs/space.md derives the bound on wasted space.
+// Decides what to compact and when, without I/O. docs/design/space.md derives the bound on wasted space.
 namespace dcfs::metadata {
 
 // A file is judged and rewritten in segments. An extent belongs, whole, to the segment in which it starts: splitting it

@@ -1,4 +1,4 @@
-// How servers with five seeds find the manager, and refuse its earlier generations. See docs/recovery.md.
+// How servers with five seeds find the manager, and refuse its earlier generations. See docs/design/recovery.md.
 #include "cluster/recovery/generation.h"
 
 #include <gmock/gmock.h>

@@ -1,4 +1,4 @@
-// Backup, restore and recover-quorum on a simulated cluster. See docs/recovery.md.
+// Backup, restore and recover-quorum on a simulated cluster. See docs/design/recovery.md.
 #include <gmock/gmock.h>
 
 #include "admin/bootstrap.h"

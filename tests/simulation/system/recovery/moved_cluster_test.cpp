@@ -1,4 +1,4 @@
-// Restores that create a copy of a cluster. See docs/recovery.md.
+// Restores that create a copy of a cluster. See docs/operator/recovery.md.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 

@@ -1,4 +1,4 @@
-// Recoveries that are interrupted, lack a source, or do not know every shard. See docs/recovery.md.
+// Recoveries that are interrupted, lack a source, or do not know every shard. See docs/design/recovery.md.
 #include <gmock/gmock.h>
 
 #include "admin/status/fault_list.h"

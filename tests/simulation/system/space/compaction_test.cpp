@@ -5,7 +5,7 @@
 namespace dcfs {
 namespace {
 
-// The bound of docs/space.md for 8+2: 4/3 x 10/8, and 2% for checksums.
+// The bound of docs/design/space.md for 8+2: 4/3 x 10/8, and 2% for checksums.
 constexpr double kMaxRawBytesPerLiveByte = 1.7;
 // Covers the quiet period, the copy, and the collection of an abandoned copy.
 constexpr Duration kSettlingTime = 90s;

@@ -24,7 +24,7 @@ class RecoveryFixture {
   explicit RecoveryFixture(SimulatedClusterOptions options) : cluster(std::move(options)) {}
 
   static SimulatedClusterOptions make_cluster_options(uint64_t seed);
-  // As in docs/deploy.md, the configurations list only the first five servers.
+  // As in docs/operator/deploy.md, the configurations list only the first five servers.
   static SimulatedClusterOptions make_deployment_options(uint64_t seed = 1, uint32_t server_count = 12);
 
   // Each returns the inode, and enters the path in `expected`.
