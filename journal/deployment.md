@@ -63,7 +63,7 @@ It missed the p99 goal, at 3.08 against 1.5. Its memory was limited only by a `/
 
 ## Encrypting piece traffic
 
-Six runs each, alternating in pairs, on an idle machine; [performance.md](../docs/user/performance.md#cost-of-encryption) has the table. Encryption adds
+Six runs each, alternating in pairs, on an idle machine; [performance.md](figures-before-0.5.md#cost-of-encryption) has the table. Encryption adds
 about 2 CPU-s/GB to reads and to writes. The servers' part of a read through libdcfs grows from 0.34-0.43 to 1.40-1.69 CPU-s/GB.
 libdcfs loses 55 to 75% of its rate, probably because its one network thread does all of the work. A mount, with three transfer threads, loses 20 to 40%.
 

@@ -35,7 +35,7 @@ cores, and was 6.8 on four of those reserved ones.
 
 ## Where the time goes
 
-[performance.md](../docs/user/performance.md#one-full-size-server) has the results of cb871d6. These variants ran once each on the same idle
+[performance.md](figures-before-0.5.md#one-full-size-server) has the results of cb871d6. These variants ran once each on the same idle
 machine, with 10 cores, 16 servers and 1.67 GB/s of reads.
 
 | Variant | Rebuilt GB/s | Reader p99, ms | Server cores |

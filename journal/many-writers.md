@@ -17,7 +17,7 @@ The smallest cluster that answers it has 240 machines of two cores for the serve
 
 Commit `b7e08263` has the benchmark's flags `--writer-processes` and `--start-file`, which are in no release, and the script `journal/run-on-machines.sh`.
 
-1. Run `start-server` on each server, `init` once, and `start-client` on each client with the flags in [performance.md](../docs/user/performance.md#measurements-on-separate-machines).
+1. Run `start-server` on each server, `init` once, and `start-client` on each client with the flags in [performance.md](figures-before-0.5.md#measurements-on-separate-machines).
 2. When client 0 waits for its start file, cap the servers' links and create the file.
 3. When it waits for a server to fail, partition one and cut its power.
 4. When it waits for two more, lift the caps and fail two. Neither led a Raft group in this run.
@@ -37,7 +37,7 @@ In both, the slowest reads waited for most of a restore. **The large run has fil
 
 ## 120 servers
 
-[performance.md](../docs/user/performance.md#measurements-on-separate-machines) has the results. Before the links were capped, the 4,096 processes connected in 3.4 s.
+[performance.md](figures-before-0.5.md#measurements-on-separate-machines) has the results. Before the links were capped, the 4,096 processes connected in 3.4 s.
 
 | Seconds of the rebuild | Rebuilt MiB/s | Clients, beside the readers |
 | --- | --- | --- |

@@ -35,7 +35,7 @@ outside the model. Nothing was tuned to fit.
 
 ## Full size
 
-[performance.md](../docs/user/performance.md#projections-at-full-size) has the results. Beyond them:
+[performance.md](figures-before-0.5.md#projections-at-full-size) has the results. Beyond them:
 
 | Loss | Codec | Limit ratio | Busiest drive over the mean |
 | --- | --- | --- | --- |

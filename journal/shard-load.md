@@ -61,7 +61,7 @@ runs committed 47,980 stripes a second, at 0.69 to 0.77 cores for each leader.
 
 I expected the batches to help the last row too, and they did not. That profile is flat: 31% kernel, 18% RocksDB, and 22% in applying
 entries, RocksDB's part included. A leader takes 0.18 cores plus 85 us per stripe, so 48,000 stripes a second need over 16 shards. The 40
-shards of the target do not fit on one machine; [performance.md](../docs/user/performance.md#measuring-the-shards) has a run with their load per shard.
+shards of the target do not fit on one machine; [performance.md](figures-before-0.5.md#measuring-the-shards) has a run with their load per shard.
 
 **The changes of leader were handovers for slowness.** With 40 replicas on 10 cores, a log of each tick showed the directory's leader
 missing a quorum round in most ticks for 1.6 s, while its thread got 16 to 58% of a core. `SlownessDetector` exempts only a leader that uses

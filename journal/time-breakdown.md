@@ -4,7 +4,7 @@ Release 0.5.2 (c7a5ed26), with the default codec, piece size and encryption.
 
 **This is not full size.** No cluster was available, so all processes shared one virtual machine with 32 AMD EPYC cores and 128 GiB.
 The largest valid job had the target's 240 servers, but each had **one drive in memory, throttled to 2.5 MiB/s**, instead of 24 at 3 GB/s.
-The network was loopback. At full size the [projection](../docs/user/performance.md#projections-at-full-size) has the processors as the limit, which these runs cannot show.
+The network was loopback. At full size the [projection](figures-before-0.5.md#projections-at-full-size) has the processors as the limit, which these runs cannot show.
 
 ```
 scripts/build

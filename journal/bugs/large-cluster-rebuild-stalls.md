@@ -9,5 +9,5 @@
   ([connections.md](../connections.md)).
 - **Cost.** At full size, the status is `degraded` for a projected 40 s after a failover.
 - **Still open.** Doubling 120 machines makes a rebuild only 1.25 times as fast
-  ([performance.md](../../docs/user/performance.md#measurements-on-separate-machines)).
+  ([performance.md](../figures-before-0.5.md#measurements-on-separate-machines)).
 - **Tests.** `LargeClusterTest`, `ManagerLoadTest`.
