@@ -24,7 +24,7 @@ resignation failed `TwoDownPlusOneRestartElectsALeader`.
 
 ## Models
 
-[The manual](../docs/design/testing.md#machine-limits) describes them. With all limits off, the trace hashes of two seeds were unchanged.
+[The manual](../docs/design/testing.md#fault-simulation) describes them. With all limits off, the trace hashes of two seeds were unchanged.
 
 | Option for links | Verdict |
 | --- | --- |

@@ -6,5 +6,5 @@
   A tester (a model) who did not write the change confirmed this from the trace, and stated the new rule.
 - **Tried.** A replica's store failed meanwhile, so I made a leader with a failed store hand over at once. The seed's trace did not change, and I discarded that.
   Adding 3 s for each client fault, as `dcfs bench faults` does, would have allowed 20.5 s in this seed, and 8.5 s with one fault.
-- **Fix.** [The limit](../../docs/design/testing.md#latency) grows only with consecutive client faults: to 6.23 s in this seed.
+- **Fix.** [The limit](../../docs/design/testing.md#fault-simulation) grows only with consecutive client faults: to 6.23 s in this seed.
 - **Tests.** `OnlyConsecutiveClientFaultsExtendTheLatencyLimit`. `ConsecutiveClientCrashesDelayACallOnlyUntilTheirLeasesEnd` scripts these faults, with every check of the simulation.
