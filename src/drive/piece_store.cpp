@@ -190,6 +190,7 @@ class JournaledPieceStore final : public PieceStore {
     statistics.has_discarded_free_extents =
         device_.can_discard() && discarder_ && discarder_->is_idle() && discards_.get_task_count() == 0;
     statistics.written_journal_bytes = journal_->count_written_blocks() * kBlockSize;
+    statistics.busy_time = device_.get_busy_time();
     statistics.piece_count = index_.get_piece_count();
     statistics.damaged_journal_block_count = journal_->get_damaged_block_count();
     return statistics;

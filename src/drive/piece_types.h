@@ -96,6 +96,7 @@ struct DriveStatistics {
   // superblocks count as kControl.
   uint64_t read_bytes[kTrafficClassCount] = {};
   uint64_t written_bytes[kTrafficClassCount] = {};
+  Duration busy_time{};  // With a transfer on the device.
 };
 
 }  // namespace dcfs

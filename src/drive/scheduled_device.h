@@ -50,6 +50,7 @@ class ScheduledDevice {
   // Of every class but kControl, which also flows on a drive that serves no request.
   uint64_t get_completed_bytes() const { return completed_bytes_; }
   Duration get_stall_duration() const { return operations_.empty() ? Duration() : get_time() - progress_time_; }
+  Duration get_busy_time() const { return scheduler_.get_busy_time(); }
   void set_bandwidth(uint64_t bandwidth) { throttle_ = Throttle(bandwidth); }
   double get_measured_bandwidth() const { return scheduler_.get_measured_bandwidth(); }
 

@@ -82,6 +82,7 @@ Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Hea
   proto::Heartbeat::Response response;
   response.set_map_epoch(state_.get_map().get_epoch());
   response.set_report_id(reports_.get_report_id(id));
+  response.set_is_rebuild_active(planner_.is_rebuilding());
   membership_.request_reformats(heartbeat, std::bind_front(&Controller::can_spare_failed_drive, this), response);
   return response;
 }
@@ -200,6 +201,9 @@ bool Controller::assess_groups() {
   monitor_.assess_changed_groups();
   const uint64_t lost_bytes = monitor_.get_totals().rebuildable_bytes;
   peak_lost_bytes_ = lost_bytes == 0 ? 0 : std::max(peak_lost_bytes_, lost_bytes);
+  const auto& stripes = monitor_.get_totals().stripes;
+  const uint64_t degraded_count = stripes.one_piece_lost + stripes.two_pieces_lost;
+  peak_degraded_stripe_count_ = degraded_count == 0 ? 0 : std::max(peak_degraded_stripe_count_, degraded_count);
   return monitor_.is_current();
 }
 
@@ -324,6 +328,7 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
   status.set_is_rebuild_active(planner_.is_rebuilding());
   status.set_rebuild_remaining_bytes(totals.rebuildable_bytes);
   status.set_rebuild_total_bytes(peak_lost_bytes_);
+  status.set_rebuild_total_stripe_count(peak_degraded_stripe_count_);
   status.set_rebuilt_bytes(state_.get_cluster().rebuilt_bytes());
   if (const std::optional<double> rate = planner_.get_rebuild_rate()) {
     int64_t scheduled_bytes = totals.rebuildable_bytes;
@@ -387,6 +392,7 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
     description.set_metadata_disk_fault(heartbeat->metadata_disk_fault());
     if (heartbeat->has_connection_refusal_age_ms())
       description.set_connection_refusal_age_ms(heartbeat->connection_refusal_age_ms());
+    if (heartbeat->has_activity()) *description.mutable_activity() = heartbeat->activity();
     description.set_max_feature_level(decode_feature_level(heartbeat->max_feature_level()).number);
     for (const proto::DriveReport& report : heartbeat->drives()) {
       const auto [position, is_new] = drives.try_emplace(report.index());

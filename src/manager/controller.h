@@ -106,6 +106,7 @@ class Controller {
   std::optional<TimePoint> report_wait_time_;  // Since when some loss has not been fully reported.
   std::map<DriveId, TimePoint> slow_report_times_;
   uint64_t peak_lost_bytes_ = 0;                  // Since none were lost.
+  uint64_t peak_degraded_stripe_count_ = 0;       // Likewise.
   std::set<GroupId> cleared_groups_;              // An audit has just found no stripes in their hidden slots.
   std::map<GroupId, StripeCheck> stripe_checks_;  // Those whose results are not stored yet.
 };

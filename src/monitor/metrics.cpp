@@ -6,6 +6,7 @@
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 
+#include "admin/status/server_activity.h"
 #include "cluster/client_statistics.h"
 #include "cluster/recovery/backup_time.h"
 #include "runtime/async/traffic_class.h"
@@ -112,6 +113,28 @@ void add_volume_metrics(MetricSet& metrics, const proto::ListVolumes::Volume& vo
   }
 }
 
+void add_activity_metrics(MetricSet& metrics, const proto::ServerActivity& activity, const std::string& id) {
+  for (int cause = 0; cause < kWaitCauseCount; ++cause) {
+    metrics.add_counter("server_repair_wait_seconds_total", "The elapsed time of its repairs, by what they waited for.",
+                        get_wait_seconds(activity, cause), {{"server", id}, {"cause", format_wait_cause(cause)}});
+  }
+  const auto add_traffic = [&](const char* name, const char* help, uint64_t total_bytes, uint64_t rebuild_bytes) {
+    metrics.add_counter(name, help, rebuild_bytes, {{"server", id}, {"class", "rebuild"}});
+    metrics.add_counter(name, help, total_bytes - rebuild_bytes, {{"server", id}, {"class", "other"}});
+  };
+  add_traffic("server_received_bytes_total", "Piece payloads on its inbound link.", activity.received_bytes(),
+              activity.rebuild_received_bytes());
+  add_traffic("server_sent_bytes_total", "Piece payloads on its outbound link.", activity.sent_bytes(),
+              activity.rebuild_sent_bytes());
+  const auto add_time = [&](const char* name, const char* help, uint64_t milliseconds) {
+    metrics.add_counter(name, help, to_seconds(milliseconds * 1ms), {{"server", id}});
+  };
+  add_time("server_drive_busy_seconds_total", "The mean over its drives.", activity.drive_busy_ms());
+  add_time("server_cpu_seconds_total", "The processor time of the server's process.", activity.cpu_ms());
+  add_time("server_host_busy_seconds_total", "The mean over its machine's cores.", activity.host_busy_ms());
+  add_time("server_host_steal_seconds_total", "Taken by the hypervisor, likewise.", activity.host_steal_ms());
+}
+
 void add_server_metrics(MetricSet& metrics, const proto::GetClusterStatus::Server& server) {
   const proto::ServerRecord& record = server.record();
   const std::string id = std::to_string(record.id());
@@ -122,6 +145,7 @@ void add_server_metrics(MetricSet& metrics, const proto::GetClusterStatus::Serve
                     server.is_on_probation(), labels);
   metrics.add_gauge("server_metadata_disk_fault", "1 if the disk of its Raft replicas has failed or is nearly full.",
                     server.metadata_disk_fault().empty() ? 0 : 1, labels);
+  if (server.has_activity()) add_activity_metrics(metrics, server.activity(), id);
   const auto add_traffic = [&](const char* name, const char* help, const auto& counters) {
     for (int index = 1; index < std::min<int>(counters.size(), kTrafficClassCount); ++index) {
       metrics.add_counter(name, help, counters[index], {{"server", id}, {"class", kTrafficClassNames[index]}});

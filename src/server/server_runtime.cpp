@@ -135,7 +135,8 @@ Status ServerRuntime::start_data_services(const ServerConfig& config, const Clus
                          .commit_marks = control_services_->get_commit_marks(),
                          .list_replicas = [this] { return control_services_->list_replicas(); },
                          .get_metadata_disk_fault = [this] { return control_services_->get_metadata_disk_fault(); },
-                         .get_connection_refusal_age = get_connection_refusal_age};
+                         .get_connection_refusal_age = get_connection_refusal_age,
+                         .read_processor_times = read_processor_times};
   options.server.set_version(get_server_version());
   const FileAllocation allocation = config.has_sparse_drive_files ? FileAllocation::kSparse : FileAllocation::kFull;
   for (const std::string& path : config.drives) {

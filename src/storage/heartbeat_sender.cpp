@@ -161,8 +161,10 @@ Task<> HeartbeatSender::log_failure(Status failure) {
 Task<proto::Heartbeat::Request> HeartbeatSender::build_request() {
   DriveSamples samples;
   for (DriveSamples& thread_samples : co_await threads_.call_all(&sample_drives)) samples.merge(thread_samples);
+  const std::vector<ThreadActivity> activities = co_await threads_.call_all(&sample_thread_activity);
 
   proto::Heartbeat::Request request;
+  *request.mutable_activity() = activity_meter_.record_sample(activities, options_.read_processor_times(), get_time());
   *request.mutable_server() = options_.server;
   request.set_incarnation(threads_.directory.get_incarnation());
   request.set_replaced_incarnation(replaced_incarnation_);
@@ -193,6 +195,7 @@ void HeartbeatSender::apply_response(const proto::Heartbeat::Response& response,
     member.send([reply](DriveThread& thread) { thread.drives.observe_heartbeat(reply); });
   }
   report_id_ = response.report_id();
+  activity_meter_.set_rebuild_active(response.is_rebuild_active());
   slot_reporter_.observe_heartbeat(response);
 }
 

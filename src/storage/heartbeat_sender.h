@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cluster/health/listener_prober.h"
+#include "storage/activity_meter.h"
 #include "storage/drive_thread.h"
 #include "storage/slot_reporter.h"
 
@@ -44,6 +45,7 @@ class HeartbeatSender {
   std::set<std::string> logged_failures_;
   // By format id, as of the last heartbeat.
   std::map<uint64_t, std::shared_ptr<SlotUsageTable>> working_drives_;
+  ActivityMeter activity_meter_{get_time(), options_.read_processor_times()};
   SlotReporter slot_reporter_;
   ListenerProber prober_{cluster_, options_.server.id()};
   TaskScope scope_;

@@ -8,6 +8,7 @@
 
 #include "admin/status/fault_list.h"
 #include "admin/status/loss_report.h"
+#include "admin/status/server_activity.h"
 #include "cluster/map/cluster_map.h"
 #include "cluster/recovery/backup_time.h"
 #include "common/units.h"
@@ -63,6 +64,7 @@ Json convert_server(const proto::GetClusterStatus::Server& server) {
           {"used_raw_bytes", used_bytes},
           {"rebuild_read_bytes", read_bytes},
           {"rebuild_write_bytes", written_bytes},
+          {"activity", server.has_activity() ? convert_activity_to_json(server.activity()) : Json()},
           {"drives", drives}};
 }
 

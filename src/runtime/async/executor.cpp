@@ -55,6 +55,7 @@ void Executor::run_turn() {
     limiter_.record_delay(now - turn_due_time_, now);
     wakeup_delay_ += now - turn_due_time_;
   }
+  if (repair_ready_time_ < now) repair_clock_.record_core_time(now - repair_ready_time_);
   turn_deadline_ = now + kMaxTurnDuration;
   while (!timers_.empty() && timers_.begin()->deadline_ <= now) {
     timers_.begin()->has_expired_ = true;
@@ -63,6 +64,7 @@ void Executor::run_turn() {
   ClassArbiter::ClassSet ready_classes = get_runnable_classes(now);
   for (Duration total_cost{}; ready_classes.any() && total_cost < kMaxTurnDuration;
        ready_classes = get_runnable_classes(now)) {
+    const bool was_repair_ready = has_ready_repair();
     const size_t class_index = arbiter_.select_class(ready_classes);
     const std::coroutine_handle<> handle = ready_queues_[class_index].front().handle_;
     ready_queues_[class_index].pop_front();
@@ -72,11 +74,18 @@ void Executor::run_turn() {
     const Duration cost = std::clamp(now - start_time, kMinResumptionCost, kMaxResumptionCost);
     arbiter_.charge_class(class_index, to_seconds(cost), ready_classes, /*cost_per_second=*/1);
     limiter_.record_resumption(static_cast<TrafficClass>(class_index), cost, now);
+    if (was_repair_ready) repair_clock_.record_core_time(now - start_time);
     total_cost += cost;
   }
   traffic_class_ = TrafficClass::kControl;
   limiter_.record_delay(now - turn_deadline_, now);
   turn_due_time_ = std::max(now, get_next_turn_time());
+  repair_ready_time_ = has_ready_repair() ? now : TimePoint::max();
+}
+
+bool Executor::has_ready_repair() const {
+  return repair_clock_.has_open_stage() && (!ready_queues_[static_cast<size_t>(TrafficClass::kUrgentRebuild)].empty() ||
+                                            !ready_queues_[static_cast<size_t>(TrafficClass::kGentleRebuild)].empty());
 }
 
 ClassArbiter::ClassSet Executor::get_runnable_classes(TimePoint now) const {

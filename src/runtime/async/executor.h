@@ -7,6 +7,7 @@
 #include "common/units.h"
 #include "runtime/async/background_limiter.h"
 #include "runtime/async/class_arbiter.h"
+#include "runtime/async/repair_clock.h"
 #include "runtime/async/task.h"
 #include "runtime/async/waiter.h"
 
@@ -33,6 +34,7 @@ class Executor {
   void record_read_stage(Duration duration) { limiter_.record_read_stage(duration); }
   // The total time by which turns have started late, because the thread was not scheduled. Its own work adds nothing.
   Duration get_wakeup_delay() const { return wakeup_delay_; }
+  RepairClock& get_repair_clock() { return repair_clock_; }
 
   // Monotonic. Advances while the process is stopped.
   virtual TimePoint get_time() const = 0;
@@ -76,6 +78,8 @@ class Executor {
   ClassArbiter::ClassSet get_ready_classes() const;
   // Returns the ready classes that the limiter does not hold back.
   ClassArbiter::ClassSet get_runnable_classes(TimePoint now) const;
+  // True if this thread has a repair, and a coroutine of a rebuild class is ready.
+  bool has_ready_repair() const;
 
   std::array<IntrusiveList<Waiter>, kTrafficClassCount> ready_queues_;
   ClassArbiter arbiter_;
@@ -84,6 +88,8 @@ class Executor {
   TimePoint turn_deadline_;
   TimePoint turn_due_time_ = TimePoint::max();  // When the next turn starts if nothing delays the thread.
   Duration wakeup_delay_{};
+  RepairClock repair_clock_;
+  TimePoint repair_ready_time_ = TimePoint::max();  // The end of the last turn, if it left a repair ready.
   IntrusiveMultiset<Waiter> timers_;
 };
 

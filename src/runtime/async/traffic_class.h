@@ -18,4 +18,8 @@ enum class TrafficClass : uint8_t {
 
 inline constexpr size_t kTrafficClassCount = 7;
 
+constexpr bool is_rebuild_class(TrafficClass traffic_class) {
+  return traffic_class == TrafficClass::kUrgentRebuild || traffic_class == TrafficClass::kGentleRebuild;
+}
+
 }  // namespace dcfs

@@ -198,7 +198,10 @@ void IoScheduler::start_slice(Request& request, uint64_t length) {
   if (is_background) ++request.direction->running_background_count;
   request.direction->pacer.record_start(length, is_background, now);
   const bool was_idle = in_flight_count_++ == 0;
-  if (was_idle) estimator_.start_busy_period(now);
+  if (was_idle) {
+    estimator_.start_busy_period(now);
+    busy_start_time_ = now;
+  }
   const bool is_probe = was_idle && probe_state_ == ProbeState::kDraining && length <= kMaxProbeBytes;
   if (is_probe) probe_state_ = ProbeState::kRunning;
   in_flight_bytes_ += length;
@@ -229,7 +232,7 @@ Task<> IoScheduler::run_slice(std::shared_ptr<Request> request, uint64_t offset,
     request->status = status;
     direction.queues[request->class_index].erase_request(*request);
   }
-  --in_flight_count_;
+  if (--in_flight_count_ == 0) busy_time_ += now - busy_start_time_;
   in_flight_bytes_ -= length;
   if (is_probe) probe_state_ = ProbeState::kNone;
   if (--request->running_count == 0 && request->remaining_bytes == 0) request->finished.notify_all();

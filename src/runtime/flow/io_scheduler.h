@@ -57,6 +57,8 @@ class IoScheduler {
   Duration estimate_queue_delay(TrafficClass traffic_class) const;
   // Bytes per second of busy time, or the paced rate of reads if that is lower.
   double get_measured_bandwidth() const;
+  // The total time with at least one slice on the device.
+  Duration get_busy_time() const { return busy_time_ + (in_flight_count_ > 0 ? get_time() - busy_start_time_ : 0s); }
   // Unlike the measured bandwidth, it does not fall when the operations are small.
   double get_peak_read_bandwidth() const {
     return directions_[static_cast<size_t>(Direction::kRead)].pacer.get_peak_rate();
@@ -92,6 +94,8 @@ class IoScheduler {
   BandwidthEstimator estimator_;
   uint64_t in_flight_bytes_ = 0;
   size_t in_flight_count_ = 0;
+  Duration busy_time_{};  // Without the current busy period.
+  TimePoint busy_start_time_;
   ProbeState probe_state_ = ProbeState::kNone;
   TimePoint next_probe_time_;
   TimePoint pacing_end_time_;

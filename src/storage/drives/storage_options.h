@@ -9,6 +9,7 @@
 #include "cluster/map/cluster_map.h"
 #include "common/commit_marks.h"
 #include "common/ids.h"
+#include "common/processor_times.h"
 #include "drive/block_device.h"
 #include "proto/manager.pb.h"
 
@@ -41,6 +42,7 @@ struct StorageOptions {
   std::function<std::string()> get_metadata_disk_fault;
   // Returns the time since the server last refused a connection for lack of descriptors. For heartbeats.
   std::function<std::optional<Duration>()> get_connection_refusal_age;
+  std::function<ProcessorTimes()> read_processor_times = [] { return ProcessorTimes(); };
 };
 
 }  // namespace dcfs

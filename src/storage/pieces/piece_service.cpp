@@ -86,6 +86,7 @@ Task<Result<ReadResult>> read_from_drive(DriveThread& thread, const proto::ReadP
     if (hot_piece) return read_hot_piece(*hot_piece, request.offset(), request.length());
     return store.read_blocks(key, request.offset(), request.length(), origin, *omitted);
   };
+  const TimePoint start_time = get_time();
   Result<StoredBlocks> range = co_await read();
   if (range.get_code() == ErrorCode::kIoError) {
     thread.repairer.record_damage(request.drive_id(), *drive, key, range.get_status(), PieceRepairer::Origin::kReader);
@@ -94,6 +95,7 @@ Task<Result<ReadResult>> read_from_drive(DriveThread& thread, const proto::ReadP
 
   ReadResult result{.payload = std::move(range->data)};
   result.response.set_checksums(std::move(range->checksums));
+  if (is_rebuild_class(traffic_class)) result.response.set_drive_time_us(get_delay_us(get_time() - start_time));
   report_drive_load(store, traffic_class, result.response);
   co_return result;
 }

@@ -76,6 +76,7 @@ Task<Status> PieceWriter::write_new_piece(PieceWrite write, IoOrigin origin) {
 }
 
 Task<Status> PieceWriter::write_rebuilt_piece(PieceWrite write, TrafficClass traffic_class) {
+  const RepairWait wait(RepairStage::kOwnDrive);
   DCFS_CO_ASSIGN_OR_RETURN(const auto drive, co_await prepare_write(write));
   const PieceKey key = write.get_key();
   if (!is_task_destination(cluster_.get_map(), {write.drive, key.slot})) {

@@ -38,6 +38,7 @@ Task<Status> store_piece(const TaskEnvironment& environment, PieceWrite write, T
   if (environment.drives.find_readable_drive(write.drive).is_ok()) {
     co_return co_await environment.writer.write_rebuilt_piece(std::move(write), traffic_class);
   }
+  const RepairWait wait(RepairStage::kDestination);
   proto::StoreRebuiltPiece::Request request;
   *request.mutable_piece() = serialize_piece_write(write);
   const auto reply = co_await call_drive<proto::StoreRebuiltPiece>(
@@ -66,6 +67,7 @@ GroupTaskRun::~GroupTaskRun() {
 }
 
 Task<proto::GroupTaskResult> GroupTaskRun::run_task() {
+  const RepairWait wait(RepairStage::kTask);
   result_.set_group_id(task_.group_id());
   result_.set_group_version(task_.group_version());
   result_.set_task_id(task_.task_id());

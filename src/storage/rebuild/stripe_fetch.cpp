@@ -157,6 +157,7 @@ void StripeFetch::start_read(PieceSource source, const BlockSet& blocks) {
 }
 
 Task<Result<std::vector<PieceRange>>> StripeFetch::wait_for_pieces() {
+  const RepairWait wait(RepairStage::kSources);
   if (!repair_sources_.empty()) {
     if (auto repaired = co_await wait_for_repair()) co_return *std::move(repaired);
     transient_error_ = {};
@@ -232,9 +233,11 @@ Task<Result<PieceRange>> StripeFetch::read_range(PieceSource source, BlockSpan s
   request.set_length(span.length);
   request.set_omitted_blocks(serialize_block_set(omitted));
   *request.mutable_expected_layout() = serialize_layout(layout);
+  const TimePoint call_time = get_time();
   DCFS_CO_ASSIGN_OR_RETURN(auto reply,
                            co_await call_drive<proto::ReadPiece>(cluster_, source.drive, std::move(request), {},
                                                                  {kBackgroundTimeout, request_.traffic_class}));
+  RepairClock::get_current().record_read(get_time() - call_time, reply.response.drive_time_us() * 1us);
   if (pending_read != nullptr) {
     pending_read->record_reply(std::chrono::microseconds(reply.response.queue_delay_us()), reply.response.bandwidth());
   }
