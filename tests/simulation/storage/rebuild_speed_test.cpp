@@ -141,10 +141,13 @@ TEST(RebuildSpeedTest, IsNearTheLimitWithOneSlowSurvivor) {
 }
 
 TEST(RebuildSpeedKnownIssueTest, IsNearTheLimitWithOneSlowSurvivorOfEleven) {
-  const double ratio =
-      RebuildBenchmark({.server_count = 12, .group_count = 110, .reader_share = 0.2, .slow_drive_factor = 10})
-          .measure_limit_ratio();
-  fmt::print("limit ratio {:.3f}\n", ratio);
+  // The ratio varies around the goal with the order of events, and every seed must meet it.
+  Scenario scenario{.server_count = 12, .group_count = 110, .reader_share = 0.2, .slow_drive_factor = 10};
+  double ratio = 0;
+  for (; scenario.seed <= 4 && ratio <= 1.2; ++scenario.seed) {
+    ratio = RebuildBenchmark(scenario).measure_limit_ratio();
+    fmt::print("limit ratio {:.3f}\n", ratio);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(ratio, 1.2), "ratio");
 }
 
