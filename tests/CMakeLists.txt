@@ -63,6 +63,11 @@ get_directory_property(fault_simulation_tests TESTS)
 # They take longest, so they start first.
 set_tests_properties(${fault_simulation_tests} PROPERTIES LABELS simulation TIMEOUT 600 COST 100)
 
+add_executable(rebuild_benchmark benchmark/rebuild_benchmark.cpp simulation/system/support/simulated_cluster.cpp
+                                 simulation/system/support/uneven_rebuild.cpp)
+target_include_directories(rebuild_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(rebuild_benchmark PRIVATE dcfs_admin dcfs_fuse dcfs_simulation CLI11::CLI11)
+
 add_executable(rpc_benchmark benchmark/rpc_benchmark.cpp)
 target_include_directories(rpc_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(rpc_benchmark PRIVATE dcfs_runtime)

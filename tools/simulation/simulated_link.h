@@ -8,6 +8,7 @@ namespace dcfs {
 struct LinkCapacity {
   uint64_t bandwidth = 0;  // Bytes per second. 0 means unlimited.
   uint64_t queue_bytes = kMiB;
+  uint64_t inbound_bandwidth = 0;  // Unless it is 0, it replaces `bandwidth` for that direction.
 };
 
 // One direction of a host's link: a bounded FIFO queue of packets, shared by all connections. It models TCP in its

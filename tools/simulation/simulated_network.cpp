@@ -25,6 +25,7 @@ void SimulatedNetwork::set_host_conditions(const std::string& host, HostConditio
 
 void SimulatedNetwork::set_link_capacity(const std::string& host, LinkCapacity capacity) {
   output_links_[host].set_capacity(capacity);
+  if (capacity.inbound_bandwidth > 0) capacity.bandwidth = capacity.inbound_bandwidth;
   input_links_[host].set_capacity(capacity);
 }
 
