@@ -169,7 +169,7 @@ RecoveryService::Answer<proto::ActivateImport> RecoveryService::handle(proto::Ac
   ++activation_count_;
   scope_.spawn([this, request = std::move(request), generation, outcome]() -> Task<> {
     const Status status = co_await raft_.activate_import(request);
-    if (status.is_ok()) co_await generations_.adopt_generations({&generation, &generation + 1});
+    if (status.is_ok()) co_await generations_.adopt_generations({&generation, std::next(&generation)});
     --activation_count_;
     outcome.set(status);
   });
