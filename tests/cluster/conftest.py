@@ -1,5 +1,7 @@
 import os
+import shlex
 import shutil
+import sys
 import tempfile
 from pathlib import Path
 
@@ -7,9 +9,22 @@ import pytest
 from harness import Cluster, run_command
 from known_issue import KnownIssueError
 from system_calls import CLONE_FS, CLONE_NEWNS, LIBC, MNT_DETACH, open_descriptor
+from worker import WORKER_INDEX
 
 PORTS_PER_WORKER = 256
 PORTS_PER_CLUSTER = 128
+
+
+def pytest_xdist_setupnodes(specs):
+    if os.geteuid() == 0:
+        for spec in specs:
+            spec.python = shlex.join([str(Path(__file__).parent / "support/run-in-namespaces"), sys.executable])
+
+
+def pytest_runtest_logreport(report):
+    """Names a failure at once. pytest prints its details only at the end."""
+    if report.failed and hasattr(report, "node"):
+        print(f"\n{report.nodeid} failed in {report.when}", flush=True)
 
 
 def pytest_collection_modifyitems(items):
@@ -20,8 +35,7 @@ def pytest_collection_modifyitems(items):
 
 @pytest.fixture
 def base_port():
-    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    return int(os.environ.get("DCFS_TEST_BASE_PORT", 24000)) + worker_index * PORTS_PER_WORKER
+    return int(os.environ.get("DCFS_TEST_BASE_PORT", 24000)) + WORKER_INDEX * PORTS_PER_WORKER
 
 
 @pytest.fixture

@@ -27,6 +27,7 @@ from system_calls import (
 )
 from test_mapping_races import repeat_in_child
 from test_mappings import repeat_for, run_concurrently
+from worker import PINNED_PROCESSOR
 
 pytestmark = requires_root
 
@@ -296,7 +297,7 @@ def test_a_file_can_be_linked_while_its_other_links_are_removed(prepare_cluster)
     path.touch()
 
     # A busy processor delays the kernel's handling of the reply to an unlink.
-    processors = {min(os.sched_getaffinity(0))}
+    processors = {PINNED_PROCESSOR}
 
     def occupy_processor():
         os.sched_setaffinity(0, processors)

@@ -11,11 +11,9 @@ from concurrent.futures import ProcessPoolExecutor, wait
 from system_calls import LIBC, open_descriptor, requires_root
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_supervisor import list_supervisors
+from worker import PINNED_PROCESSOR
 
 pytestmark = requires_root
-
-# Other tests use the last processor.
-BUSY_PROCESSOR = min(os.sched_getaffinity(0))
 
 
 def set_long_time_slice(process_id, niceness):
@@ -25,7 +23,7 @@ def set_long_time_slice(process_id, niceness):
 
 
 def compute_with_long_time_slice():
-    os.sched_setaffinity(0, {BUSY_PROCESSOR})
+    os.sched_setaffinity(0, {PINNED_PROCESSOR})
     set_long_time_slice(0, niceness=0)
     while True:
         pass
@@ -55,7 +53,7 @@ def test_a_frozen_mount_shows_no_old_mode_of_a_directory(cluster, mounts):
             with cluster.pause_mount(first):
                 call = executor.submit(get_second_mode, descriptor)
                 time.sleep(0.2)
-                os.sched_setaffinity(caller_id, {BUSY_PROCESSOR})
+                os.sched_setaffinity(caller_id, {PINNED_PROCESSOR})
                 set_long_time_slice(caller_id, niceness=19)
             time.sleep(0.02)
             mount_process = cluster.mount_processes[first]

@@ -24,6 +24,7 @@ from system_calls import (
     transfer_asynchronously,
     try_lock,
 )
+from worker import PINNED_PROCESSOR
 
 MAX_FILE_SIZE = 1 << 62
 
@@ -138,7 +139,7 @@ def test_a_delayed_release_keeps_the_lock_of_a_later_open(mounts, tmp_path, lock
     with contextlib.ExitStack() as stack:
         # The kernel derives a lock's owner from the address of the open file, which it soon reuses on the same CPU.
         stack.callback(os.sched_setaffinity, 0, os.sched_getaffinity(0))
-        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+        os.sched_setaffinity(0, [PINNED_PROCESSOR])
         with delay_releases(first, tmp_path):
             with open_descriptor(first / "file", os.O_RDWR) as descriptor:
                 lock_file(descriptor)

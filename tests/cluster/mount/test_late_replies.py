@@ -27,6 +27,7 @@ from test_cached_sizes import get_cached_size, read_with_sendfile
 from test_mapping_races import repeat_in_child
 from test_mappings import map_file, repeat_for
 from test_mount_restart import crash_and_restart, list_process_ids
+from worker import PINNED_PROCESSOR
 
 pytestmark = requires_root
 
@@ -40,7 +41,7 @@ def create_late_executor():
     """Returns an executor whose thread has the lowest priority, and shares its processor with a busy process."""
 
     def lower_priority():
-        os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+        os.sched_setaffinity(0, {PINNED_PROCESSOR})
         os.nice(19)
 
     context = multiprocessing.get_context("fork")

@@ -27,6 +27,7 @@ from system_calls import (
     transfer_asynchronously,
 )
 from test_mappings import map_file, repeat_for, run_concurrently
+from worker import PINNED_PROCESSOR
 
 requires_x86_64 = pytest.mark.skipif(platform.machine() != "x86_64", reason="uses the system call numbers of x86-64")
 
@@ -36,7 +37,7 @@ def repeat_in_child(function, niceness=0):
     """Calls `function` in a loop, on the one processor that all such loops share."""
 
     def repeat():
-        os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+        os.sched_setaffinity(0, {PINNED_PROCESSOR})
         os.nice(niceness)
         while True:
             function()

@@ -28,6 +28,7 @@ from test_mapping_races import repeat_in_child
 from test_mount_restart import crash_and_restart, kill_mount
 from test_mount_upgrade import upgrade_mount
 from test_supervisor import list_supervisors
+from worker import PINNED_PROCESSOR
 
 pytestmark = [requires_root, pytest.mark.usefixtures("private_mount_namespace")]
 
@@ -198,7 +199,7 @@ def test_a_mount_in_a_namespace_without_a_process_follows_a_rename(
         nsenter --mount={namespace_path} touch "$0/new/volume/file"
     """
     # A namespace can pin only one with a greater id, and recent kernels order the ids only on each processor.
-    command = ["taskset", "-c", str(min(os.sched_getaffinity(0))), "unshare", "--mount", "sh", "-ec", script, second]
+    command = ["taskset", "-c", str(PINNED_PROCESSOR), "unshare", "--mount", "sh", "-ec", script, second]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, cwd=tmp_path) as holder:
         assert holder.stdout.readline() == b"\n"
         rename_and_look_up_old_name(mounts_by_interface)

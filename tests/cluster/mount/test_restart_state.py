@@ -19,13 +19,14 @@ from mount_state import TABLES, upgrade_and_read_tables
 from system_calls import BLOCK_SIZE, allocate_range, open_descriptor, requires_root
 from test_asynchronous_appends import append_beside_sparse_extension
 from test_cached_sizes import get_cached_size
-from test_frozen_mounts import BUSY_PROCESSOR, compute_with_long_time_slice, set_long_time_slice
+from test_frozen_mounts import compute_with_long_time_slice, set_long_time_slice
 from test_late_replies import FALLOC_FL_ZERO_RANGE
 from test_lock_loss import get_errno
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import is_loadable, map_file, repeat_for
 from test_mount_restart import crash_and_restart, list_process_ids
 from test_mount_upgrade import upgrade_mount
+from worker import PINNED_PROCESSOR
 
 pytestmark = requires_root
 
@@ -127,7 +128,7 @@ def test_a_reply_from_before_a_crash_undoes_no_extension(cluster, mounts):
             with cluster.pause_mount(first):
                 call = executor.submit(os.utime, descriptor)
                 time.sleep(0.2)
-                os.sched_setaffinity(caller_id, {BUSY_PROCESSOR})
+                os.sched_setaffinity(caller_id, {PINNED_PROCESSOR})
                 set_long_time_slice(caller_id, niceness=19)
             time.sleep(0.1)
             crash_and_restart(first)

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from harness import BUILD_DIRECTORY, REPOSITORY, make_data, run_command, wait_until
 from system_calls import requires_root
+from worker import HOST_NETWORK_NAMESPACE
 
 GLIBC_FILE_NAMES = ["libc.so.6", "libdl.so.2", "libm.so.6", "libpthread.so.0", "librt.so.1", "ld-linux-x86-64.so.2"]
 
@@ -15,7 +16,8 @@ GLIBC_FILE_NAMES = ["libc.so.6", "libdl.so.2", "libm.so.6", "libpthread.so.0", "
 def create_root(directory):
     prefix, root = directory / "glibc", directory / "root"
     options = ["--yes", "--override-channels", "--channel", "conda-forge", "--prefix", prefix]
-    run_command("micromamba", "create", *options, "sysroot_linux-64=2.34", "libgcc=15")
+    micromamba = ["nsenter", f"--net={HOST_NETWORK_NAMESPACE}", "micromamba"]
+    run_command(*micromamba, "create", *options, "sysroot_linux-64=2.34", "libgcc=15")
     (root / "lib64").mkdir(parents=True)
     for name in GLIBC_FILE_NAMES:
         shutil.copy(prefix / "x86_64-conda-linux-gnu/sysroot/lib64" / name, root / "lib64")
