@@ -23,12 +23,12 @@ ClientGroup::~ClientGroup() {
   if (count_ > 1 && run_.is_aborted()) fs::create_directory(directory_ / kAbortMarkerName, error);
 }
 
-bool ClientGroup::synchronize(bool decision) {
-  if (count_ == 1 || run_.is_aborted()) return decision;
+uint64_t ClientGroup::synchronize(uint64_t value) {
+  if (count_ == 1 || run_.is_aborted()) return value;
   ++step_;
   for (uint32_t index = 1; is_leader() && index < count_; ++index) wait_for_marker(index);
-  if (!run_.is_aborted()) create_marker(get_marker_path(index_), decision);
-  return is_leader() ? decision : wait_for_marker(0);
+  if (!run_.is_aborted()) create_marker(get_marker_path(index_), value);
+  return is_leader() ? value : wait_for_marker(0);
 }
 
 std::vector<std::string> ClientGroup::gather(const std::string& text) {
@@ -51,12 +51,12 @@ fs::path ClientGroup::get_marker_path(uint32_t index) const {
 }
 
 // A symbolic link appears together with its value, and does not wait for a throttled drive.
-void ClientGroup::create_marker(const fs::path& path, bool value) {
-  if (::symlink(value ? "true" : "false", path.c_str()) == 0) return;
+void ClientGroup::create_marker(const fs::path& path, uint64_t value) {
+  if (::symlink(std::to_string(value).c_str(), path.c_str()) == 0) return;
   run_.record(make_system_error(errno, fmt::format("cannot create {}", path.string())));
 }
 
-bool ClientGroup::wait_for_marker(uint32_t index) {
+uint64_t ClientGroup::wait_for_marker(uint32_t index) {
   fs::path value;
   const auto is_present = [&] {
     std::error_code error;
@@ -68,7 +68,7 @@ bool ClientGroup::wait_for_marker(uint32_t index) {
   if (!run_.wait_until(is_present, run_.get_seconds() + kMarkerTimeoutSeconds) && !run_.is_aborted()) {
     run_.record(make_error(ErrorCode::kTimeout, "client {} did not reach step {}", index, step_));
   }
-  return value == "true";
+  return std::strtoull(value.c_str(), nullptr, 10);
 }
 
 }  // namespace dcfs::bench

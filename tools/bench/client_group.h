@@ -18,15 +18,15 @@ class ClientGroup {
   ~ClientGroup();
 
   bool is_leader() const { return index_ == 0; }
-  // Returns once all members have called it, or the run is aborted. The result is the leader's `decision`.
-  bool synchronize(bool decision = false);
+  // Returns once all members have called it, or the run is aborted. The result is the leader's `value`.
+  uint64_t synchronize(uint64_t value = 0);
   // Returns the `text` of all other members to the leader, and nothing to them.
   std::vector<std::string> gather(const std::string& text);
 
  private:
   std::filesystem::path get_marker_path(uint32_t index) const;
-  void create_marker(const std::filesystem::path& path, bool value);
-  bool wait_for_marker(uint32_t index);
+  void create_marker(const std::filesystem::path& path, uint64_t value);
+  uint64_t wait_for_marker(uint32_t index);
 
   RunState& run_;
   const std::filesystem::path directory_;

@@ -15,17 +15,26 @@ namespace {
 
 constexpr uint64_t kTransferSize = 4 * kMiB;
 
-void process_files(RunState& run, size_t file_count, size_t thread_count,
-                   const std::function<Status(size_t)>& process) {
+// File 0 is processed through mount `first_mount_index`, and the others through the following ones.
+CompletionTimes process_files(RunState& run, const FileSet& files, const MountList& mounts, size_t first_mount_index,
+                              size_t thread_count,
+                              const std::function<Status(size_t, const std::filesystem::path&)>& process) {
+  CompletionTimes times(mounts.size());
+  std::mutex mutex;
   std::atomic<size_t> next_index = 0;
-  std::vector<std::jthread> threads(std::min(thread_count, file_count));
+  std::vector<std::jthread> threads(std::min(thread_count, files.file_count));
   for (std::jthread& thread : threads) {
     thread = std::jthread([&] {
-      for (size_t index = next_index++; index < file_count && !run.is_aborted(); index = next_index++) {
-        run.record(process(index));
+      for (size_t index = next_index++; index < files.file_count && !run.is_aborted(); index = next_index++) {
+        const size_t mount_index = (first_mount_index + index) % mounts.size();
+        run.record(process(index, files.get_path(mounts[mount_index], index)));
+        const std::lock_guard lock(mutex);
+        times[mount_index].push_back(run.get_seconds());
       }
     });
   }
+  threads.clear();
+  return times;
 }
 
 Status write_file(const RunState& run, const FileSet& files, size_t index, const std::filesystem::path& path,
@@ -68,27 +77,27 @@ Status read_and_verify(int descriptor, const FileSet& files, size_t index, uint6
   return make_error(ErrorCode::kCorruption, "{} returned {} bytes that differ from those written", context, count);
 }
 
-void save_file_set(RunState& run, const FileSet& files, const MountList& mounts, size_t thread_count,
-                   std::atomic<uint64_t>& transferred_bytes) {
+CompletionTimes save_file_set(RunState& run, const FileSet& files, const MountList& mounts, size_t thread_count,
+                              std::atomic<uint64_t>& transferred_bytes) {
   FileSet staging = files;
   staging.directory += ".staging";
   run.record(ensure_directory(mounts[0] / staging.directory));
-  process_files(run, files.file_count, thread_count, [&](size_t index) {
-    return write_file(run, files, index, staging.get_path(mounts[index % mounts.size()], index), transferred_bytes);
+  CompletionTimes times = process_files(run, staging, mounts, 0, thread_count, [&](size_t index, const auto& path) {
+    return write_file(run, files, index, path, transferred_bytes);
   });
-  if (run.is_aborted()) return;
+  if (run.is_aborted()) return times;
   const std::filesystem::path target = mounts[0] / files.directory;
   if (::rename((mounts[0] / staging.directory).c_str(), target.c_str()) != 0) {
     run.record(make_system_error(errno, fmt::format("cannot rename to {}", target.string())));
   }
   run.record(sync_directory(target.parent_path()));
+  return times;
 }
 
-void verify_file_set(RunState& run, const FileSet& files, const MountList& mounts, size_t thread_count,
-                     std::atomic<uint64_t>& transferred_bytes) {
-  process_files(run, files.file_count, thread_count, [&](size_t index) -> Status {
-    DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file,
-                          open_descriptor(files.get_path(mounts[(index + 1) % mounts.size()], index), O_RDONLY));
+CompletionTimes verify_file_set(RunState& run, const FileSet& files, const MountList& mounts, size_t thread_count,
+                                std::atomic<uint64_t>& transferred_bytes) {
+  return process_files(run, files, mounts, 1, thread_count, [&](size_t index, const auto& path) -> Status {
+    DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file, open_descriptor(path, O_RDONLY));
     const Buffer buffer = Buffer::allocate(std::min(kTransferSize, files.file_size));
     for (uint64_t offset = 0; offset < files.file_size && !run.is_aborted(); offset += kTransferSize) {
       const auto chunk = buffer.get_span().first(std::min(kTransferSize, files.file_size - offset));

@@ -23,16 +23,19 @@ struct FileSet {
   uint64_t file_size = 0;
 };
 
+// By mount, the times at which its files were complete, in ascending order.
+using CompletionTimes = std::vector<std::vector<double>>;
+
 // Reads file `index` of `files` at `offset` into `buffer`. Returns kCorruption if a byte is wrong or missing.
 Status read_and_verify(int descriptor, const FileSet& files, size_t index, uint64_t offset, std::span<uint8_t> buffer);
 
 // Writes and syncs the files in a staging directory, from `thread_count` threads spread over `mounts`, and commits them
 // by renaming it. Adds to `transferred_bytes` as it goes.
-void save_file_set(RunState& run, const FileSet& files, const MountList& mounts, size_t thread_count,
-                   std::atomic<uint64_t>& transferred_bytes);
+CompletionTimes save_file_set(RunState& run, const FileSet& files, const MountList& mounts, size_t thread_count,
+                              std::atomic<uint64_t>& transferred_bytes);
 // Reads and verifies every file, each through another mount than the one that wrote it.
-void verify_file_set(RunState& run, const FileSet& files, const MountList& mounts, size_t thread_count,
-                     std::atomic<uint64_t>& transferred_bytes);
+CompletionTimes verify_file_set(RunState& run, const FileSet& files, const MountList& mounts, size_t thread_count,
+                                std::atomic<uint64_t>& transferred_bytes);
 Status delete_tree(const std::filesystem::path& directory);
 
 }  // namespace dcfs::bench

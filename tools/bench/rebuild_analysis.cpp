@@ -6,9 +6,6 @@
 namespace dcfs::bench {
 namespace {
 
-// The limit is defined for Reed-Solomon 8+2.
-constexpr double kSourcePieceCount = 8;
-constexpr double kWriteAmplification = 1.25;
 // A small file has one data piece and two parity pieces, of one block each. A drive transfers a block per operation,
 // and rebuilding one piece takes three: its read, its write and its index record.
 constexpr double kPiecesPerSmallFile = 3;
@@ -19,12 +16,6 @@ struct SurvivorLoad {
   std::vector<double> drive_bytes;
   uint64_t lost_used_bytes = 0;
   double read_bytes = 0;
-};
-
-// Bytes on all drives, and in each direction of the network.
-struct Traffic {
-  double drive_bytes = 0;
-  double network_bytes = 0;
 };
 
 SurvivorLoad measure_survivors(const ClusterStatus& before, const ClusterStatus& after) {
@@ -54,12 +45,6 @@ double compute_imbalance(const std::vector<double>& loads) {
   return std::ranges::max(loads) * loads.size() / std::reduce(loads.begin(), loads.end());
 }
 
-// Returns the fraction of `transfer` that lies in `interval`.
-double compute_overlap_fraction(Interval transfer, Interval interval) {
-  const double overlap = std::min(transfer.end, interval.end) - std::max(transfer.begin, interval.begin);
-  return overlap > 0 ? overlap / transfer.get_duration() : 0;
-}
-
 double interpolate_cpu_seconds(const std::vector<StatusSample>& samples, double time) {
   const auto next = std::ranges::lower_bound(samples, time, {}, &StatusSample::time);
   if (next == samples.begin()) return next->server_cpu_seconds;
@@ -69,55 +54,32 @@ double interpolate_cpu_seconds(const std::vector<StatusSample>& samples, double 
                    (time - previous->time) / (next->time - previous->time));
 }
 
-// Counts requested bytes and parity, without hedges or unused read-ahead.
-Traffic measure_client_traffic(const RideThroughOptions& options, const RideThroughRecord& record, Interval interval) {
-  const auto get_bytes_in_interval = [&](const Interval& transfer) {
-    return record.checkpoint_size * compute_overlap_fraction(transfer, interval);
-  };
-  const double read_count = std::ranges::count_if(
-      record.reads, [&](const ReadSample& read) { return interval.contains(read.scheduled_time + read.latency); });
-  const double read_bytes = read_count * options.read_size + get_bytes_in_interval(record.rebuild_restore);
-  const double written_bytes = kWriteAmplification * (get_bytes_in_interval(record.failure_checkpoint) +
-                                                      get_bytes_in_interval(record.rebuild_checkpoint));
-  return {read_bytes + written_bytes, std::max(read_bytes, written_bytes)};
+Traffic compute_rebuild_traffic(double read_factor, double large_piece_bytes, double small_piece_bytes) {
+  const double link_bytes = read_factor * large_piece_bytes + small_piece_bytes;
+  return {(read_factor + 1) * large_piece_bytes + kOperationsPerSmallPiece * small_piece_bytes, link_bytes, link_bytes};
 }
 
-Traffic compute_rebuild_traffic(double large_piece_bytes, double small_piece_bytes) {
-  return {(kSourcePieceCount + 1) * large_piece_bytes + kOperationsPerSmallPiece * small_piece_bytes,
-          kSourcePieceCount * large_piece_bytes + small_piece_bytes};
-}
-
-// Returns the time that `rebuild` needs beside the clients' traffic of `interval`.
-std::optional<double> compute_limit_seconds(const RideThroughOptions& options, const RideThroughRecord& record,
-                                            const SurvivorLoad& load, Interval interval, Traffic rebuild) {
-  const LocalClusterShape& shape = options.shape;
-  const Traffic clients = measure_client_traffic(options, record, interval);
-  double limit = 0;
-  const auto apply_bandwidth = [&](double bandwidth, double Traffic::* bytes) {
-    if (bandwidth == 0) return;
-    limit = std::max(limit, rebuild.*bytes / (bandwidth - clients.*bytes / interval.get_duration()));
-  };
-  const double drive_count = load.drive_bytes.size() - shape.drives_per_server * (1 - 1.0 / options.survivor_slowdown);
-  apply_bandwidth(shape.drive_bandwidth * drive_count, &Traffic::drive_bytes);
-  apply_bandwidth(shape.network_bandwidth * load.server_bytes.size(), &Traffic::network_bytes);
-  return limit > 0 ? std::optional(limit) : std::nullopt;
+std::optional<BandwidthLimit> compute_rebuild_limit(const RideThroughOptions& options, const RideThroughRecord& record,
+                                                    Interval interval, Traffic traffic) {
+  return compute_limit(options, record, *record.status_after, interval, traffic,
+                       measure_client_transfers(record, interval));
 }
 
 bool is_critical(const StatusSample& sample) { return sample.two_pieces_lost_count > 0; }
 
 // The limit allows each stripe only one rebuilt piece, although it regains two.
 std::optional<RebuildAnalysis::SecondLoss> analyze_second_loss(const RideThroughOptions& options,
-                                                               const RideThroughRecord& record,
-                                                               const SurvivorLoad& load) {
+                                                               const RideThroughRecord& record) {
   const auto first = std::ranges::find_if(record.statuses, is_critical);
   const auto end = std::find_if(record.statuses.rbegin(), record.statuses.rend(), is_critical).base();
   if (first == record.statuses.end() || end == record.statuses.end()) return std::nullopt;
   const Interval interval{first->time, end->time};
   const double piece_size = static_cast<double>(first->rebuild_remaining_bytes) /
                             (first->one_piece_lost_count + 2 * first->two_pieces_lost_count);
-  const Traffic traffic = compute_rebuild_traffic(first->two_pieces_lost_count * piece_size, 0);
+  const Traffic traffic =
+      compute_rebuild_traffic(record.layout.data_count, first->two_pieces_lost_count * piece_size, 0);
   return {{first->two_pieces_lost_count, interval.get_duration(),
-           compute_limit_seconds(options, record, load, interval, traffic)}};
+           compute_rebuild_limit(options, record, interval, traffic)}};
 }
 
 }  // namespace
@@ -145,6 +107,10 @@ RebuildAnalysis analyze_rebuild(const RideThroughOptions& options, const RideThr
   analysis.lost_bytes =
       std::min(load.lost_used_bytes, record.status_after->rebuilt_bytes() - record.status_before->rebuilt_bytes());
   analysis.read_amplification = load.read_bytes / analysis.lost_bytes;
+  for (const auto& [id, series] : record.activities) {
+    const Interval interval{record.grace.begin, record.statuses.back().time};
+    analysis.link_amplification += series.measure_interval(interval)[kRebuildReceivedBytes] / analysis.lost_bytes;
+  }
   analysis.server_imbalance = compute_imbalance(load.server_bytes);
   analysis.drive_imbalance = compute_imbalance(load.drive_bytes);
 
@@ -161,14 +127,20 @@ RebuildAnalysis analyze_rebuild(const RideThroughOptions& options, const RideThr
   // The servers of one rack count as one loss.
   if (record.lost_servers.size() > 1 &&
       (options.second_loss_delay > 0s || std::ranges::any_of(record.statuses, is_critical))) {
-    analysis.second_loss = analyze_second_loss(options, record, load);
+    analysis.second_loss = analyze_second_loss(options, record);
     return analysis;
   }
   const double small_piece_bytes = kPiecesPerSmallFile * options.small_file_count * kSmallFileSize /
                                    (options.shape.server_count * options.shape.drives_per_server) *
                                    (options.fault == RideThroughFault::kDrive ? 1 : options.shape.drives_per_server);
-  const Traffic traffic = compute_rebuild_traffic(analysis.lost_bytes - small_piece_bytes, small_piece_bytes);
-  analysis.limit_seconds = compute_limit_seconds(options, record, load, record.rebuild, traffic);
+  const double read_factor = get_repair_read_factor(record.layout);
+  const double large_piece_bytes = std::max(0.0, analysis.lost_bytes - small_piece_bytes);
+  analysis.limit = compute_rebuild_limit(options, record, record.rebuild,
+                                         compute_rebuild_traffic(read_factor, large_piece_bytes, small_piece_bytes));
+  if (analysis.limit) {
+    analysis.limit->method = fmt::format("{} lost, {} reads per byte: {}", format_size(analysis.lost_bytes),
+                                         read_factor, analysis.limit->method);
+  }
   return analysis;
 }
 

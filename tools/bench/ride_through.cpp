@@ -17,11 +17,12 @@ namespace dcfs::bench {
 namespace {
 
 constexpr double kDataFraction = 0.8;  // Of the raw bytes, at 8+2.
-constexpr uint64_t kDataPieceCount = 8;
 constexpr uint64_t kCheckpointsPerDataset = 24;
 constexpr size_t kDatasetFileCount = 128;
 constexpr size_t kMinDatasetFilesPerClient = 8;
 constexpr size_t kFillerFileCount = 8;
+constexpr size_t kMaxFillRoundCount = 8;
+constexpr double kFillTolerance = 0.01;
 constexpr size_t kDestroyedServerCount = 2;
 constexpr double kAllocationFactor = 1.2;  // Over the stored bytes, for the indexes, imbalance and the rebuild.
 constexpr double kSettleSeconds = 2;
@@ -46,6 +47,9 @@ Status validate_options(const RideThroughOptions& options) {
     return reject("--mounts requires --fault-command or --external-fault, and one of --recovery-command and --config");
   }
   if (options.client_index >= options.client_count) return reject("--client-index is not below --client-count");
+  if (options.lost_server >= options.shape.server_count) return reject("--lost-server is not below --servers");
+  if (options.extra_lost_bytes > 0 && !options.mounts.empty() && (!options.lost_server || options.config_path.empty()))
+    return reject("with --mounts, --extra-lost-bytes requires --lost-server and --config");
   if (options.survivor_slowdown > 1 && options.shape.drive_bandwidth == 0) {
     return reject("--survivor-slowdown requires a drive bandwidth");
   }
@@ -81,37 +85,43 @@ class RideThrough {
                     .seed = derive_seed(seed_, checkpoints_.size() + 1),
                     .file_count = options.small_file_count / options.client_count,
                     .file_size = kSmallFileSize};
-    filler_files_ = {.directory = "filler",
-                     .seed = derive_seed(seed_, checkpoints_.size() + 2),
-                     .file_count = options.extra_lost_bytes > 0 ? kFillerFileCount : 0,
-                     .file_size = align_up(kDataPieceCount * options.extra_lost_bytes / kFillerFileCount, kBlockSize)};
+    warm_up_files_ = make_file_set("warm-up", checkpoints_.size() + 2, options.writer_count, checkpoint_size);
     record_.dataset_size = dataset_.get_total_size() * options.client_count;
     record_.checkpoint_size = checkpoints_[0].get_total_size() * options.client_count;
     record_.read_rate =
         options.read_rate != 0 ? options.read_rate : options.read_load * options.get_cluster_bandwidth();
   }
 
-  Result<RideThroughRecord> run() {
-    DCFS_RETURN_IF_ERROR(options_.mounts.empty() ? start_cluster() : attach_to_mounts());
+  Result<RideThroughRecord> run(const std::function<void(const RideThroughRecord&)>& before_read_back) {
+    if (const Status status = options_.mounts.empty() ? start_cluster() : attach_to_mounts(); !status.is_ok()) {
+      if (options_.client_count > 1) run_.record(status);  // The other clients then abort too.
+      return status;
+    }
     save(dataset_, "Writing the dataset");
     save(small_files_, "Writing the small files");
     fill_lost_groups();
     run_.record(scale_throttles(1));
     if (options_.survivor_slowdown > 1) run_.record(slow_down_survivor());
     pause(to_seconds(options_.start_delay) - run_.get_seconds());
+    if (!options_.start_path.empty() && group_.is_leader() && !run_.is_aborted()) {
+      run_.report_progress(fmt::format("Waiting for the start file {}", options_.start_path));
+      run_.wait_until([&] { return std::filesystem::exists(options_.start_path); }, kForever);
+    }
     run_.report_progress(fmt::format("Readers start, at {}/s", format_size(record_.read_rate)));
     group_.synchronize();
     const double start_time = run_.get_seconds();
     OpenLoopReaders readers(run_, dataset_, mounts_, options_.read_size,
                             record_.read_rate / options_.read_size / options_.client_count);
-    for (const auto phase :
-         {&RideThrough::measure_healthy_cluster, &RideThrough::lose_server, &RideThrough::ride_rebuild}) {
+    for (const auto phase : {&RideThrough::warm_up, &RideThrough::measure_healthy_cluster, &RideThrough::lose_server,
+                             &RideThrough::ride_rebuild}) {
       if (!run_.is_aborted()) (this->*phase)();
     }
     group_.synchronize();
     record_.reads = readers.stop();
     gather_reads(start_time);
+    gather_mount_finishes();
     if (monitor_) record_statuses();
+    if (!run_.is_aborted()) before_read_back(record_);
     if (!run_.is_aborted()) run_.record(read_everything_back());
     if (!scratch_ && options_.client_count == 1) run_.record(delete_tree(mounts_[0] / get_run_directory(options_)));
     return std::move(record_);
@@ -130,9 +140,9 @@ class RideThrough {
     LocalClusterShape shape = options_.shape;
     shape.drive_bandwidth *= options_.load_speedup;
     shape.network_bandwidth *= options_.load_speedup;
-    const double stored_bytes =
-        (record_.dataset_size + filler_files_.get_total_size() + 3.0 * record_.checkpoint_size) / kDataFraction +
-        3.0 * small_files_.get_total_size();
+    const double stored_bytes = (record_.dataset_size + 3.0 * record_.checkpoint_size) / kDataFraction +
+                                options_.extra_lost_bytes * record_.layout.get_piece_count() +
+                                3.0 * small_files_.get_total_size();
     if (shape.drive_size == 0) {
       // Drive files are sparse. The margin holds the rebuilds of three servers and the narrow stripes of a small
       // cluster.
@@ -175,28 +185,68 @@ class RideThrough {
 
   Status attach_to_mounts() {
     mounts_.assign(options_.mounts.begin(), options_.mounts.end());
-    return options_.config_path.empty() || !group_.is_leader() ? Status() : start_monitor(options_.config_path);
+    if (options_.config_path.empty() || !group_.is_leader()) return {};
+    DCFS_RETURN_IF_ERROR(start_monitor(options_.config_path));
+    if (options_.extra_lost_bytes == 0 || !monitor_->get_settings().is_rebalancing_enabled) return {};
+    return {ErrorCode::kInvalidArgument, "--extra-lost-bytes requires the setting rebalance.mode to be off"};
   }
 
   Status start_monitor(const std::filesystem::path& config_path) {
     DCFS_ASSIGN_OR_RETURN(auto client, ClientRuntime::create(config_path, Role::kClient));
     monitor_.emplace(run_, std::move(client),
-                     scratch_ ? scratch_->list_server_processes() : std::vector<ProcessIdentity>());
-    return monitor_->fetch_status().get_status();
+                     scratch_ ? scratch_->list_server_processes() : std::vector<ProcessIdentity>(),
+                     scratch_ ? 0 : options_.shape.network_bandwidth);
+    DCFS_RETURN_IF_ERROR(monitor_->fetch_status());
+    record_.layout = monitor_->get_full_stripe_layout();
+    return {};
   }
 
   // Returns a different server for each `index`.
   ServerId select_server(uint32_t index) const {
-    return (derive_seed(options_.seed, 0) % options_.shape.server_count + index) % options_.shape.server_count;
+    const uint32_t server_count = options_.shape.server_count;
+    return (options_.lost_server.value_or(derive_seed(options_.seed, 0) % server_count) + index) % server_count;
   }
 
+  // Returns 0 except in the leader.
+  uint64_t fetch_used_bytes(ServerId id) {
+    if (!monitor_) return 0;
+    pause(kSettleSeconds);  // The byte counters lag.
+    uint64_t used_bytes = 0;
+    const ClusterStatus status = fetch_status().value_or(ClusterStatus());
+    for (const auto& server : status.servers()) {
+      if (server.record().id() != id) continue;
+      for (const auto& drive : server.drives()) used_bytes += drive.used_bytes();
+    }
+    return used_bytes;
+  }
+
+  // Each round writes what the server still lacks.
   void fill_lost_groups() {
-    if (run_.is_aborted() || filler_files_.file_count == 0) return;
+    if (options_.extra_lost_bytes == 0) return;
     const ServerId id = select_server(0);
-    run_.report_progress(
-        fmt::format("Filling the groups of server {} ({})", id, format_size(filler_files_.get_total_size())));
-    run_.record(ensure_directory(mounts_[0] / filler_files_.directory));
-    fill_groups_of_server(run_, filler_files_, scratch_->get_cluster().get_client_config_path(), id);
+    const uint64_t initial_bytes = fetch_used_bytes(id);
+    const uint64_t file_count = divide_round_up(kFillerFileCount, options_.client_count);
+    while (filler_sets_.size() < kMaxFillRoundCount) {
+      const bool is_filled = record_.extra_lost_bytes >= (1 - kFillTolerance) * options_.extra_lost_bytes;
+      const uint64_t missing_bytes = is_filled ? 0 : options_.extra_lost_bytes - record_.extra_lost_bytes;
+      const uint64_t total_size = group_.synchronize(missing_bytes * record_.layout.data_count);
+      if (total_size == 0 || run_.is_aborted()) break;
+      run_.report_progress(fmt::format("Filling the groups of server {} ({})", id, format_size(total_size)));
+      const FileSet files{.directory = fmt::format("{}/filler-{}", root_, filler_sets_.size()),
+                          .seed = derive_seed(seed_, checkpoints_.size() + 3 + filler_sets_.size()),
+                          .file_count = file_count,
+                          .file_size = align_up(total_size / file_count / options_.client_count + 1, kBlockSize)};
+      filler_sets_.push_back(files);
+      run_.record(ensure_directory(mounts_[0] / files.directory));
+      fill_groups_of_server(run_, files,
+                            scratch_ ? scratch_->get_cluster().get_client_config_path().string() : options_.config_path,
+                            id, options_.client_count);
+      group_.synchronize();
+      record_.extra_lost_bytes = std::max(fetch_used_bytes(id), initial_bytes) - initial_bytes;
+    }
+    if (!group_.is_leader()) return;
+    run_.report_progress(fmt::format("Server {} has stored {} of the requested {}", id,
+                                     format_size(record_.extra_lost_bytes), format_size(options_.extra_lost_bytes)));
   }
 
   // It happens after the dataset is written, so that the slow server holds its full share.
@@ -225,34 +275,55 @@ class RideThrough {
     return {};
   }
 
-  using Transfer = void (*)(RunState&, const FileSet&, const MountList&, size_t, std::atomic<uint64_t>&);
+  using Transfer = CompletionTimes (*)(RunState&, const FileSet&, const MountList&, size_t, std::atomic<uint64_t>&);
 
-  Interval time_transfer(Transfer transfer, const FileSet& files, std::string_view description) {
+  // Records the mounts' finishing times under `phase`, unless that is empty.
+  Interval time_transfer(Transfer transfer, const FileSet& files, std::string_view description,
+                         const std::string& phase) {
     if (run_.is_aborted() || files.file_count == 0) return {};
     run_.report_progress(
         fmt::format("{} ({})", description, format_size(files.get_total_size() * options_.client_count)));
     group_.synchronize();
     const double begin = run_.get_seconds();
-    transfer(run_, files, mounts_, options_.writer_count, transferred_bytes_);
+    const CompletionTimes times = transfer(run_, files, mounts_, options_.writer_count, transferred_bytes_);
+    for (uint32_t index = 0; index < times.size() && !phase.empty(); ++index) {
+      if (times[index].empty()) continue;
+      record_.mount_finishes[phase].push_back({options_.client_index, index,
+                                               times[index][(times[index].size() - 1) / 2] - begin,
+                                               times[index].back() - begin});
+    }
     group_.synchronize();
     return {begin, run_.get_seconds()};
   }
-  Interval save(const FileSet& files, std::string_view description) {
-    return time_transfer(save_file_set, files, description);
+  Interval save(const FileSet& files, std::string_view description, const std::string& phase = {}) {
+    return time_transfer(save_file_set, files, description, phase);
   }
-  Interval verify(const FileSet& files, std::string_view description) {
-    return time_transfer(verify_file_set, files, description);
+  Interval verify(const FileSet& files, std::string_view description, const std::string& phase = {}) {
+    return time_transfer(verify_file_set, files, description, phase);
   }
 
   void pause(double seconds) const {
     run_.wait_until([] { return false; }, run_.get_seconds() + seconds);
   }
 
+  // The report counts the calls that failed.
   std::optional<ClusterStatus> fetch_status() {
     if (!monitor_) return std::nullopt;
-    Result<ClusterStatus> status = monitor_->fetch_status();
+    Result<ClusterStatus> status = Status(ErrorCode::kUnavailable, "no status");
+    run_.wait_until([&] { return (status = monitor_->fetch_status()).is_ok(); },
+                    run_.get_seconds() + to_seconds(options_.recovery_timeout));
     run_.record(status.get_status());
     return status.is_ok() ? std::optional(*std::move(status)) : std::nullopt;
+  }
+
+  // The first transfers open connections and teach the pacers the links' rates. In the baseline, their delays would
+  // flatter every ratio.
+  void warm_up() {
+    pause(kSettleSeconds);
+    record_.warm_up_checkpoint = save(warm_up_files_, "Warming up with a checkpoint");
+    verify(warm_up_files_, "Restoring it");
+    run_.record(delete_tree(mounts_[0] / warm_up_files_.directory));
+    group_.synchronize();
   }
 
   void measure_healthy_cluster() {
@@ -260,8 +331,8 @@ class RideThrough {
     record_.healthy.begin = run_.get_seconds();
     pause(to_seconds(options_.healthy_duration));
     record_.healthy.end = run_.get_seconds();
-    record_.healthy_checkpoint = save(checkpoints_[0], "Saving a checkpoint");
-    record_.healthy_restore = verify(checkpoints_[0], "Restoring it");
+    record_.healthy_checkpoint = save(checkpoints_[0], "Saving a checkpoint", "healthy_checkpoint");
+    record_.healthy_restore = verify(checkpoints_[0], "Restoring it", "healthy_restore");
     pause(kSettleSeconds);
     record_.status_before = fetch_status();
   }
@@ -280,7 +351,27 @@ class RideThrough {
     }
   }
 
+  void gather_mount_finishes() {
+    std::string own_text;
+    for (const auto& [phase, finishes] : record_.mount_finishes) {
+      for (const MountFinish& finish : finishes) {
+        own_text += fmt::format("{} {} {} {} {}\n", phase, finish.client_index, finish.mount_index,
+                                finish.median_file_seconds, finish.last_file_seconds);
+      }
+    }
+    for (const std::string& text : group_.gather(own_text)) {
+      std::istringstream stream(text);
+      MountFinish finish;
+      for (std::string phase; stream >> phase >> finish.client_index >> finish.mount_index >>
+                              finish.median_file_seconds >> finish.last_file_seconds;) {
+        record_.mount_finishes[phase].push_back(finish);
+      }
+    }
+  }
+
   void record_statuses() {
+    record_.activities = monitor_->get_activities();
+    record_.failed_status_count = monitor_->get_failure_count();
     record_.statuses = monitor_->get_samples();
     if (!scratch_) record_.lost_servers = monitor_->get_last_sample().down_servers;
     std::set<ServerId> down_servers;
@@ -300,7 +391,7 @@ class RideThrough {
     while (!run_.is_aborted()) {
       saves.push_back(save(checkpoints_[1], "Saving a checkpoint"));
       if (monitor_) sample = monitor_->get_last_sample();
-      if (group_.synchronize(!sample.down_servers.empty())) break;
+      if (group_.synchronize(sample.down_servers.size()) > 0) break;
       run_.record(delete_tree(mounts_[0] / checkpoints_[1].directory));
       if (run_.get_seconds() > deadline)
         run_.record({ErrorCode::kTimeout, "no server failed within --recovery-timeout"});
@@ -372,9 +463,9 @@ class RideThrough {
     });
     // The checkpoint starts once the rebuild is at full speed.
     if (group_.is_leader()) pause(grace_end + record_.healthy_checkpoint.get_duration() - run_.get_seconds());
-    record_.rebuild_checkpoint = save(checkpoints_[2], "Saving a checkpoint during the rebuild");
+    record_.rebuild_checkpoint = save(checkpoints_[2], "Saving a checkpoint during the rebuild", "rebuild_checkpoint");
     run_.record(delete_tree(mounts_[0] / checkpoints_[1].directory));
-    record_.rebuild_restore = verify(checkpoints_[2], "Restoring it");
+    record_.rebuild_restore = verify(checkpoints_[2], "Restoring it", "rebuild_restore");
     if (!group_.is_leader()) return;
     if (!run_.wait_until([&] { return find_recovery_time().has_value(); },
                          grace_end + to_seconds(options_.recovery_timeout))) {
@@ -432,7 +523,7 @@ class RideThrough {
     verify(checkpoints_[2], "Reading the last checkpoint back");
     verify(dataset_, "Reading the dataset back");
     verify(small_files_, "Reading the small files back");
-    verify(filler_files_, "Reading the lost server's groups back");
+    for (const FileSet& files : filler_sets_) verify(files, "Reading the lost server's groups back");
     record_.read_back_bytes = (transferred_bytes_ - bytes_before) * options_.client_count;
     return {};
   }
@@ -444,7 +535,8 @@ class RideThrough {
   ClientGroup group_;
   FileSet dataset_;
   FileSet small_files_;
-  FileSet filler_files_;
+  FileSet warm_up_files_;
+  std::vector<FileSet> filler_sets_;
   std::vector<FileSet> checkpoints_;
   RideThroughRecord record_;
   std::atomic<uint64_t> transferred_bytes_ = 0;
@@ -463,9 +555,10 @@ double RideThroughOptions::get_cluster_bandwidth() const {
          shape.server_count;
 }
 
-Result<RideThroughRecord> run_ride_through(RunState& run, const RideThroughOptions& options) {
+Result<RideThroughRecord> run_ride_through(RunState& run, const RideThroughOptions& options,
+                                           const std::function<void(const RideThroughRecord&)>& before_read_back) {
   DCFS_RETURN_IF_ERROR(validate_options(options));
-  return RideThrough(run, options).run();
+  return RideThrough(run, options).run(before_read_back);
 }
 
 }  // namespace dcfs::bench

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -33,6 +35,7 @@ struct RideThroughOptions {
   uint64_t checkpoint_size = 0;          // 0 means 1/24 of the dataset.
   uint32_t small_file_count = 0;         // Stored beside the dataset.
   uint64_t extra_lost_bytes = 0;         // Of further pieces on the server that is lost, in its groups alone.
+  std::optional<ServerId> lost_server;   // By default the seed selects it.
   uint32_t mount_count = 8;
   uint32_t writer_count = 32;
   uint64_t read_size = kMiB;
@@ -40,6 +43,7 @@ struct RideThroughOptions {
   uint64_t read_rate = 0;  // Bytes per second. Overrides `read_load`.
   Duration grace_period = 10s;
   Duration start_delay{};  // From the start of the run to the earliest start of the readers.
+  std::string start_path;  // If set, the readers also wait until this file exists on the machine of client 0.
   Duration healthy_duration = 15s;
   Duration recovery_timeout = 20min;
   uint64_t seed = 1;
@@ -60,12 +64,12 @@ struct RideThroughOptions {
   uint32_t client_index = 0;
 };
 
-struct Interval {
-  double get_duration() const { return end - begin; }
-  bool contains(double time) const { return begin <= time && time < end; }
-
-  double begin = 0;
-  double end = 0;
+// When one mount completed its files of a checkpoint or a restore, in seconds since that began.
+struct MountFinish {
+  uint32_t client_index = 0;
+  uint32_t mount_index = 0;
+  double median_file_seconds = 0;
+  double last_file_seconds = 0;
 };
 
 // What one run observed. Times are seconds since it began.
@@ -73,7 +77,11 @@ struct RideThroughRecord {
   uint64_t dataset_size = 0;
   uint64_t checkpoint_size = 0;
   double read_rate = 0;
+  uint64_t extra_lost_bytes = 0;  // As stored.
+  // Of a full stripe.
+  StripeLayout layout{.codec = CodecId::kClay, .data_count = kClayDataCount, .parity_count = kClayParityCount};
 
+  Interval warm_up_checkpoint;
   Interval healthy;
   Interval healthy_checkpoint;
   Interval healthy_restore;
@@ -84,7 +92,10 @@ struct RideThroughRecord {
   Interval rebuild_restore;
 
   std::vector<ReadSample> reads;
+  std::map<std::string, std::vector<MountFinish>> mount_finishes;  // By the name of the Interval.
   std::vector<StatusSample> statuses;
+  std::map<ServerId, ActivitySeries> activities;
+  uint64_t failed_status_count = 0;
   std::optional<ClusterStatus> status_before;
   std::optional<ClusterStatus> status_after;
   std::vector<ServerId> lost_servers;  // Or the one whose drive was lost.
@@ -94,7 +105,9 @@ struct RideThroughRecord {
 };
 
 // Runs the main job: readers and checkpoints continue while a server is lost and rebuilt. A wrong byte or a failed
-// operation ends it early, and is recorded in `run`.
-Result<RideThroughRecord> run_ride_through(RunState& run, const RideThroughOptions& options);
+// operation ends it early, and is recorded in `run`. Unless that has happened, `before_read_back` gets the record once
+// the rebuild has ended.
+Result<RideThroughRecord> run_ride_through(RunState& run, const RideThroughOptions& options,
+                                           const std::function<void(const RideThroughRecord&)>& before_read_back);
 
 }  // namespace dcfs::bench

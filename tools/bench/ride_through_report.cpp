@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
-#include "bench/rebuild_analysis.h"
+#include "bench/time_breakdown.h"
+#include "bench/time_breakdown_table.h"
 
 namespace dcfs::bench {
 namespace {
@@ -64,6 +66,8 @@ Json build_timeline(const RideThroughRecord& record) {
 
 Json convert_optional(std::optional<double> value) { return value ? Json(*value) : Json(); }
 
+Json get_limit_seconds(const std::optional<BandwidthLimit>& limit) { return limit ? Json(limit->seconds) : Json(); }
+
 Json divide(const Json& numerator, const Json& denominator) {
   return numerator.is_null() || denominator.is_null() ? Json()
                                                       : Json(numerator.get<double>() / denominator.get<double>());
@@ -71,21 +75,33 @@ Json divide(const Json& numerator, const Json& denominator) {
 
 Json summarize_rebuild(const RideThroughOptions& options, const RideThroughRecord& record) {
   const RebuildAnalysis analysis = analyze_rebuild(options, record);
-  const Json limit = convert_optional(analysis.limit_seconds);
+  const Json limit = get_limit_seconds(analysis.limit);
   Json summary{{"lost_bytes", analysis.lost_bytes},
                {"lost_pieces", analysis.lost_piece_count},
                {"read_bytes_per_lost_byte", analysis.read_amplification},
+               {"link_bytes_per_lost_byte", analysis.link_amplification},
                {"limit_seconds", limit},
                {"limit_ratio", divide(record.rebuild.get_duration(), limit)},
                {"survivor_imbalance", {{"server", analysis.server_imbalance}, {"drive", analysis.drive_imbalance}}},
                {"pieces_per_second", analysis.lost_piece_count / analysis.data_seconds},
                {"cpu_seconds_per_gb", divide(convert_optional(analysis.cpu_seconds), analysis.lost_bytes / 1e9)}};
   if (const auto& loss = analysis.second_loss) {
-    summary["second_loss"] = {{"stripes", loss->stripe_count},
-                              {"seconds", loss->seconds},
-                              {"limit_seconds", convert_optional(loss->limit_seconds)}};
+    summary["second_loss"] = {
+        {"stripes", loss->stripe_count}, {"seconds", loss->seconds}, {"limit_seconds", get_limit_seconds(loss->limit)}};
   }
+  summary["time_breakdown"] = analyze_time_breakdown(options, record, analysis);
   return summary;
+}
+
+// Equal figures show that the baseline was taken in a steady state.
+Json measure_healthy_halves(const RideThroughRecord& record) {
+  std::array<std::vector<double>, 2> latencies;
+  const double middle_time = std::midpoint(record.healthy.begin, record.healthy.end);
+  for (const ReadSample& read : record.reads) {
+    if (record.healthy.contains(read.scheduled_time))
+      latencies[read.scheduled_time < middle_time ? 0 : 1].push_back(read.latency);
+  }
+  return Json::array({summarize_latencies(latencies[0])["p99_ms"], summarize_latencies(latencies[1])["p99_ms"]});
 }
 
 Json check_conditions(const Json& report) {
@@ -106,10 +122,6 @@ Json check_conditions(const Json& report) {
   add_condition("live servers declared down", report["false_down_count"], "<=", 0);
   add_condition("servers destroyed before read-back", report["destroyed_servers"].size(), ">=", 2);
   return conditions;
-}
-
-std::string format_number(const Json& value, int precision) {
-  return value.is_null() ? "-" : fmt::format("{:.{}f}", value.get<double>(), precision);
 }
 
 }  // namespace
@@ -148,7 +160,9 @@ Json analyze_ride_through(const RideThroughOptions& options, const RideThroughRe
   const Json phases = summarize_phases(record);
   report["reader_p99_ratio"] = divide(phases["rebuild"]["p99_ms"], phases["healthy"]["p99_ms"]);
   report["reader_p999_ratio"] = divide(phases["rebuild"]["p999_ms"], phases["healthy"]["p999_ms"]);
-  report["checkpoint_seconds"] = {{"healthy", record.healthy_checkpoint.get_duration()},
+  report["healthy_halves_p99_ms"] = measure_healthy_halves(record);
+  report["checkpoint_seconds"] = {{"warm_up", record.warm_up_checkpoint.get_duration()},
+                                  {"healthy", record.healthy_checkpoint.get_duration()},
                                   {"failure", record.failure_checkpoint.get_duration()},
                                   {"rebuild", record.rebuild_checkpoint.get_duration()}};
   report["checkpoint_ratio"] = record.rebuild_checkpoint.get_duration() / record.healthy_checkpoint.get_duration();
@@ -156,6 +170,8 @@ Json analyze_ride_through(const RideThroughOptions& options, const RideThroughRe
                                {"rebuild", record.rebuild_restore.get_duration()}};
   report["lost_servers"] = record.lost_servers;
   report["false_down_count"] = record.false_down_count;
+  report["failed_status_calls"] = record.failed_status_count;
+  report["extra_lost_bytes"] = {{"requested", options.extra_lost_bytes}, {"stored", record.extra_lost_bytes}};
   report["destroyed_servers"] = record.destroyed_servers;
   report["read_back_bytes"] = record.read_back_bytes;
   report["phases"] = phases;
@@ -174,10 +190,12 @@ std::string format_ride_through(const Json& report) {
     text +=
         fmt::format("Limit ratio    {} (the bandwidth limit for {} is {} s)\n", format_number(report["limit_ratio"], 2),
                     format_size(report["lost_bytes"]), format_number(report["limit_seconds"], 1));
-    text += fmt::format(
-        "Rebuild        {} s, {} pieces/s, {} bytes read per lost byte, {} CPU-s per rebuilt GB in the servers\n",
-        format_number(report["rebuild_seconds"], 1), format_number(report["pieces_per_second"], 0),
-        format_number(report["read_bytes_per_lost_byte"], 1), format_number(report["cpu_seconds_per_gb"], 1));
+    text += fmt::format("Rebuild        {} s, {} pieces/s, {} CPU-s per rebuilt GB in the servers\n",
+                        format_number(report["rebuild_seconds"], 1), format_number(report["pieces_per_second"], 0),
+                        format_number(report["cpu_seconds_per_gb"], 1));
+    text += fmt::format("Per lost byte  {} bytes on the links, {} read from the drives\n",
+                        format_number(report["link_bytes_per_lost_byte"], 2),
+                        format_number(report["read_bytes_per_lost_byte"], 2));
   }
   if (const auto loss = report.find("second_loss"); loss != report.end()) {
     text += fmt::format("Second loss    {} stripes had no spare piece for {} s (their bandwidth limit is {} s)\n",
@@ -187,6 +205,8 @@ std::string format_ride_through(const Json& report) {
   if (report["false_down_count"] > 0) {
     text += fmt::format("False alarms   {} live servers were declared down\n", report["false_down_count"].dump());
   }
+  if (report["failed_status_calls"] > 0)
+    text += fmt::format("Manager        {} status calls failed\n", report["failed_status_calls"].dump());
   const Json& checkpoint = report["checkpoint_seconds"];
   text += fmt::format("Checkpoint     {}: {} s healthy, {} s through the failure, {} s during the rebuild\n",
                       format_size(report["checkpoint_bytes"]), format_number(checkpoint["healthy"], 2),
@@ -197,6 +217,9 @@ std::string format_ride_through(const Json& report) {
   text += fmt::format("Verified       no wrong byte and no failed operation; {} read back at the end\n",
                       format_size(report["read_back_bytes"]));
 
+  if (const Json breakdown = report.value("time_breakdown", Json()); !breakdown.is_null())
+    text += format_time_breakdown(breakdown);
+
   constexpr std::string_view kRowFormat = "{:<20}{:>8}{:>9}{:>9}{:>9}{:>9}\n";
   text += '\n' + fmt::format(kRowFormat, "Reader latency, ms", "reads", "p50", "p99", "p99.9", "max");
   for (const auto& entry : report["phases"].items()) {
@@ -205,7 +228,9 @@ std::string format_ride_through(const Json& report) {
                         format_number(phase["p99_ms"], 1), format_number(phase["p999_ms"], 1),
                         format_number(phase["max_ms"], 1));
   }
-  text += '\n';
+  text += fmt::format("The healthy p99 was {} ms in its first half, and {} ms in its second.\n\n",
+                      format_number(report["healthy_halves_p99_ms"][0], 1),
+                      format_number(report["healthy_halves_p99_ms"][1], 1));
   for (const Json& condition : report["conditions"]) {
     text += fmt::format("{:<36}{:>7} {} {:<4} {}\n", condition["name"].get<std::string>(),
                         format_number(condition["value"], 2), condition["relation"].get<std::string>(),

@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "admin/bootstrap.h"
+#include "client/stripe/writable_groups.h"
 
 namespace dcfs::bench {
 namespace {
@@ -11,6 +12,7 @@ constexpr double kPollSeconds = 0.05;
 // The status lists every drive, so polling a large cluster as often would load its manager.
 constexpr double kPollSecondsPerDrive = 40e-6;
 constexpr double kPollSecondsPerServer = 160e-6;
+constexpr double kMaxPollShareOfLink = 0.02;
 constexpr double kProgressSeconds = 4;
 
 double sum_cpu_seconds(const std::vector<ProcessIdentity>& processes) {
@@ -24,10 +26,11 @@ double sum_cpu_seconds(const std::vector<ProcessIdentity>& processes) {
   return to_seconds(total);
 }
 
-double get_poll_seconds(const ClusterStatus& status) {
+double get_poll_seconds(const ClusterStatus& status, uint64_t link_bandwidth) {
   double seconds = 0;
   for (const auto& server : status.servers())
     seconds += kPollSecondsPerServer + kPollSecondsPerDrive * server.drives_size();
+  if (link_bandwidth > 0) seconds = std::max(seconds, status.ByteSizeLong() / (kMaxPollShareOfLink * link_bandwidth));
   return std::max(kPollSeconds, seconds);
 }
 
@@ -52,14 +55,36 @@ void add_drive_bytes(const ClusterStatus& status, StatusSample& sample) {
 
 }  // namespace
 
-StatusMonitor::StatusMonitor(RunState& run, std::unique_ptr<ClientRuntime> client, std::vector<ProcessIdentity> servers)
+StatusMonitor::StatusMonitor(RunState& run, std::unique_ptr<ClientRuntime> client, std::vector<ProcessIdentity> servers,
+                             uint64_t link_bandwidth)
     : run_(run),
       client_(std::move(client)),
       servers_(std::move(servers)),
+      link_bandwidth_(link_bandwidth),
       thread_([this](const std::stop_token& token) { poll(token); }) {}
 
 Result<ClusterStatus> StatusMonitor::fetch_status() {
-  return client_->get_loop().run_task([&] { return get_cluster_status(client_->get_cluster(), 5s); });
+  auto status = client_->get_loop().run_task([&] { return get_cluster_status(client_->get_cluster(), 5s); });
+  if (!status.is_ok()) ++failure_count_;
+  return status;
+}
+
+ClusterSettings StatusMonitor::get_settings() const {
+  ClusterSettings settings;
+  client_->get_loop().run_function([&] { settings = client_->get_cluster().get_map().get_settings(); });
+  return settings;
+}
+
+StripeLayout StatusMonitor::get_full_stripe_layout() const {
+  StripeLayout layout;
+  client_->get_loop().run_function(
+      [&] { layout = WritableGroups(client_->get_cluster().get_map()).get_widest_layout(); });
+  return choose_layout(layout, layout.get_capacity());
+}
+
+std::map<ServerId, ActivitySeries> StatusMonitor::get_activities() const {
+  const std::lock_guard lock(mutex_);
+  return activities_;
 }
 
 std::vector<StatusSample> StatusMonitor::get_samples() const {
@@ -97,15 +122,16 @@ void StatusMonitor::poll(const std::stop_token& stop_token) {
                         .server_cpu_seconds = sum_cpu_seconds(servers_)};
     add_down_servers(*status, sample);
     add_drive_bytes(*status, sample);
-    poll_seconds = get_poll_seconds(*status);
+    poll_seconds = get_poll_seconds(*status, link_bandwidth_);
     if (sample.is_rebuild_active && sample.time >= next_progress_time) {
-      run_.report_progress(fmt::format("  rebuilding: {} left, {} stripes lack one piece, {} lack two",
-                                       format_size(sample.rebuild_remaining_bytes), sample.one_piece_lost_count,
+      run_.report_progress(fmt::format("  rebuilding: {}; {} stripes lack one piece, {} lack two",
+                                       describe_rebuild(*status), sample.one_piece_lost_count,
                                        sample.two_pieces_lost_count));
       next_progress_time = sample.time + kProgressSeconds;
     }
     const std::lock_guard lock(mutex_);
     samples_.push_back(sample);
+    for (const auto& server : status->servers()) activities_[server.record().id()].record_status(server, sample.time);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -9,8 +10,10 @@
 
 #include "admin/local/background_process.h"
 #include "admin/status/status_report.h"
+#include "bench/activity_series.h"
 #include "bench/run_state.h"
 #include "client/client_runtime.h"
+#include "codec/stripe_layout.h"
 
 namespace dcfs::bench {
 
@@ -30,10 +33,17 @@ struct StatusSample {
 // Polls a cluster's status from a thread.
 class StatusMonitor {
  public:
-  // `servers` are the processes whose CPU time is sampled.
-  StatusMonitor(RunState& run, std::unique_ptr<ClientRuntime> client, std::vector<ProcessIdentity> servers);
+  // `servers` are the processes whose CPU time is sampled. Unless it is 0, `link_bandwidth` is that of the
+  // manager's link, of which the polls then take only a small share.
+  StatusMonitor(RunState& run, std::unique_ptr<ClientRuntime> client, std::vector<ProcessIdentity> servers,
+                uint64_t link_bandwidth = 0);
 
   Result<ClusterStatus> fetch_status();
+  // Both need an earlier status.
+  ClusterSettings get_settings() const;
+  StripeLayout get_full_stripe_layout() const;
+  uint64_t get_failure_count() const { return failure_count_; }
+  std::map<ServerId, ActivitySeries> get_activities() const;
   std::vector<StatusSample> get_samples() const;
   StatusSample get_last_sample() const;
   // Returns the time of the first sample at or after `begin` that satisfies `predicate`.
@@ -45,7 +55,10 @@ class StatusMonitor {
   RunState& run_;
   const std::unique_ptr<ClientRuntime> client_;
   const std::vector<ProcessIdentity> servers_;
+  const uint64_t link_bandwidth_;
+  std::atomic<uint64_t> failure_count_ = 0;
   mutable std::mutex mutex_;
+  std::map<ServerId, ActivitySeries> activities_;
   std::vector<StatusSample> samples_;
   std::jthread thread_;
 };
