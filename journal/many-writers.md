@@ -15,7 +15,7 @@ The smallest cluster that answers it has 240 machines of two cores for the serve
 
 ## Method
 
-Commit `b7e08263` has the benchmark's flags `--writer-processes` and `--start-file`, which are in no release, and the script `journal/run-on-machines.sh`.
+Commit `b7e08263` has the benchmark's flags `--writer-processes` and `--start-file`, which are in no release, and the script `journal/run-on-machines.sh`, whose successor is `scripts/run-on-machines`.
 
 1. Run `start-server` on each server, `init` once, and `start-client` on each client with the flags in [performance.md](figures-before-0.5.md#measurements-on-separate-machines).
 2. When client 0 waits for its start file, cap the servers' links and create the file.

@@ -203,6 +203,8 @@ bool Controller::assess_groups() {
   peak_lost_bytes_ = lost_bytes == 0 ? 0 : std::max(peak_lost_bytes_, lost_bytes);
   const auto& stripes = monitor_.get_totals().stripes;
   const uint64_t degraded_count = stripes.one_piece_lost + stripes.two_pieces_lost;
+  if (degraded_count > std::exchange(degraded_stripe_count_, degraded_count))
+    min_remaining_stripe_count_ = degraded_count;
   peak_degraded_stripe_count_ = degraded_count == 0 ? 0 : std::max(peak_degraded_stripe_count_, degraded_count);
   return monitor_.is_current();
 }
@@ -303,6 +305,38 @@ void Controller::describe_stripe_health(proto::GetClusterStatus::Response& statu
     status.set_health(std::max(status.health(), proto::GetClusterStatus::DEGRADED));
 }
 
+void Controller::describe_rebuild_progress(proto::GetClusterStatus::Response& status) {
+  status.set_is_rebuild_active(planner_.is_rebuilding());
+  status.set_rebuild_remaining_bytes(monitor_.get_totals().rebuildable_bytes);
+  status.set_rebuild_total_bytes(peak_lost_bytes_);
+  status.set_rebuild_total_stripe_count(peak_degraded_stripe_count_);
+  status.set_rebuilt_bytes(state_.get_cluster().rebuilt_bytes());
+  double transferred_bytes = 0;
+  double transferred_stripe_count = 0;
+  for (const auto& [id, server] : state_.get_servers()) {
+    const proto::Heartbeat::Request* heartbeat = membership_.find_heartbeat(id);
+    if (heartbeat == nullptr) continue;
+    for (const proto::TaskProgress& progress : heartbeat->started_tasks()) {
+      if (!planner_.is_task_running(progress.group_id(), progress.task_id()) || progress.stripe_count() == 0) continue;
+      const GroupAssessment& assessment = monitor_.get_assessment(progress.group_id());
+      const double fraction =
+          std::min(1.0, static_cast<double>(progress.completed_stripe_count()) / progress.stripe_count());
+      transferred_bytes += fraction * assessment.rebuildable_bytes;
+      transferred_stripe_count += fraction * (assessment.stripes.one_piece_lost + assessment.stripes.two_pieces_lost);
+    }
+  }
+  const auto remaining_count = static_cast<uint64_t>(std::max(0.0, degraded_stripe_count_ - transferred_stripe_count));
+  min_remaining_stripe_count_ = std::min(min_remaining_stripe_count_, remaining_count);
+  status.set_rebuild_transferred_stripe_count(degraded_stripe_count_ - min_remaining_stripe_count_);
+  const std::optional<double> rate = planner_.get_rebuild_rate(static_cast<uint64_t>(transferred_bytes));
+  if (!rate) return;
+  double scheduled_bytes = status.rebuild_remaining_bytes() - transferred_bytes;
+  for (const GroupId group : planner_.get_blocked_groups()) {
+    if (!state_.get_group(group).has_task()) scheduled_bytes -= monitor_.get_assessment(group).rebuildable_bytes;
+  }
+  status.set_rebuild_eta_seconds(std::max(0.0, scheduled_bytes) / *rate);
+}
+
 proto::GetClusterStatus::Response Controller::describe_cluster() {
   const GroupMonitor::Totals& totals = monitor_.get_totals();
   proto::GetClusterStatus::Response status;
@@ -325,18 +359,7 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
   status.set_two_pieces_lost_count(totals.stripes.two_pieces_lost);
   status.set_is_recounting_unavailable_stripes(recounts_.is_recount_pending());
   status.set_deferred_stripe_count(totals.deferred_stripe_count);
-  status.set_is_rebuild_active(planner_.is_rebuilding());
-  status.set_rebuild_remaining_bytes(totals.rebuildable_bytes);
-  status.set_rebuild_total_bytes(peak_lost_bytes_);
-  status.set_rebuild_total_stripe_count(peak_degraded_stripe_count_);
-  status.set_rebuilt_bytes(state_.get_cluster().rebuilt_bytes());
-  if (const std::optional<double> rate = planner_.get_rebuild_rate()) {
-    int64_t scheduled_bytes = totals.rebuildable_bytes;
-    for (const GroupId group : planner_.get_blocked_groups()) {
-      if (!state_.get_group(group).has_task()) scheduled_bytes -= monitor_.get_assessment(group).rebuildable_bytes;
-    }
-    status.set_rebuild_eta_seconds(scheduled_bytes / *rate);
-  }
+  describe_rebuild_progress(status);
   status.set_copied_bytes(state_.get_cluster().copied_bytes());
   status.set_is_rebalancing(is_moving_slots());
   const uint32_t parity_count = state_.get_settings().parity_piece_count;

@@ -88,6 +88,7 @@ class Controller {
   bool can_spare_failed_drive(GroupId group) const;
   // Sets the health, and the counts of the stripes that are unavailable, or pinned above the rack limit.
   void describe_stripe_health(proto::GetClusterStatus::Response& status) const;
+  void describe_rebuild_progress(proto::GetClusterStatus::Response& status);
   proto::GetClusterStatus::Server describe_server(const ManagerState::Server& server) const;
 
   ManagerState& state_;
@@ -105,8 +106,11 @@ class Controller {
   PinnedStripeTracker pinned_stripes_{get_view()};
   std::optional<TimePoint> report_wait_time_;  // Since when some loss has not been fully reported.
   std::map<DriveId, TimePoint> slow_report_times_;
-  uint64_t peak_lost_bytes_ = 0;                  // Since none were lost.
-  uint64_t peak_degraded_stripe_count_ = 0;       // Likewise.
+  uint64_t peak_lost_bytes_ = 0;             // Since none were lost.
+  uint64_t peak_degraded_stripe_count_ = 0;  // Likewise.
+  uint64_t degraded_stripe_count_ = 0;
+  // Since that last rose. A task leaves the heartbeats before its slots are swapped, which must not undo progress.
+  uint64_t min_remaining_stripe_count_ = 0;
   std::set<GroupId> cleared_groups_;              // An audit has just found no stripes in their hidden slots.
   std::map<GroupId, StripeCheck> stripe_checks_;  // Those whose results are not stored yet.
 };

@@ -118,16 +118,16 @@ void add_activity_metrics(MetricSet& metrics, const proto::ServerActivity& activ
     metrics.add_counter("server_repair_wait_seconds_total", "The elapsed time of its repairs, by what they waited for.",
                         get_wait_seconds(activity, cause), {{"server", id}, {"cause", format_wait_cause(cause)}});
   }
-  const auto add_traffic = [&](const char* name, const char* help, uint64_t total_bytes, uint64_t rebuild_bytes) {
-    metrics.add_counter(name, help, rebuild_bytes, {{"server", id}, {"class", "rebuild"}});
-    metrics.add_counter(name, help, total_bytes - rebuild_bytes, {{"server", id}, {"class", "other"}});
-  };
-  add_traffic("server_received_bytes_total", "Piece payloads on its inbound link.", activity.received_bytes(),
-              activity.rebuild_received_bytes());
-  add_traffic("server_sent_bytes_total", "Piece payloads on its outbound link.", activity.sent_bytes(),
-              activity.rebuild_sent_bytes());
+  const Labels labels = {{"server", id}};
+  metrics.add_counter("server_received_bytes_total", "Piece traffic on its inbound link.", activity.received_bytes(),
+                      labels);
+  metrics.add_counter("server_sent_bytes_total", "Piece traffic on its outbound link.", activity.sent_bytes(), labels);
+  metrics.add_counter("server_rebuild_received_bytes_total", "Payloads of rebuilds.", activity.rebuild_received_bytes(),
+                      labels);
+  metrics.add_counter("server_rebuild_sent_bytes_total", "Payloads of rebuilds.", activity.rebuild_sent_bytes(),
+                      labels);
   const auto add_time = [&](const char* name, const char* help, uint64_t milliseconds) {
-    metrics.add_counter(name, help, to_seconds(milliseconds * 1ms), {{"server", id}});
+    metrics.add_counter(name, help, to_seconds(milliseconds * 1ms), labels);
   };
   add_time("server_drive_busy_seconds_total", "The mean over its drives.", activity.drive_busy_ms());
   add_time("server_cpu_seconds_total", "The processor time of the server's process.", activity.cpu_ms());

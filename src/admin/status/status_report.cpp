@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 #include <map>
 
 #include "admin/status/fault_list.h"
 #include "admin/status/loss_report.h"
+#include "admin/status/rebuild_bottleneck.h"
 #include "admin/status/server_activity.h"
 #include "cluster/map/cluster_map.h"
 #include "cluster/recovery/backup_time.h"
@@ -75,6 +77,23 @@ std::string format_codes(const ClusterStatus& status) {
     text += fmt::format("; {} stripes are stored at {}", code.stripe_count(), format_code(code));
   }
   return text;
+}
+
+uint64_t count_remaining_stripes(const ClusterStatus& status) {
+  const uint64_t degraded_count = status.one_piece_lost_count() + status.two_pieces_lost_count();
+  return degraded_count - std::min(degraded_count, status.rebuild_transferred_stripe_count());
+}
+
+std::string describe_bottleneck(const ClusterStatus& status) {
+  constexpr size_t kMaxListedServerCount = 8;
+  const auto [limited_by, servers] = find_rebuild_bottleneck(status);
+  std::string text;
+  if (limited_by) text = "; limited by " + boost::replace_all_copy(std::string(*limited_by), "_", " ");
+  if (servers.empty()) return text;
+  const size_t listed_count = std::min(servers.size(), kMaxListedServerCount);
+  return fmt::format("{}; held up by server{} {}{}", text, servers.size() == 1 ? "" : "s",
+                     fmt::join(servers.begin(), servers.begin() + listed_count, ", "),
+                     listed_count < servers.size() ? fmt::format(" and {} more", servers.size() - listed_count) : "");
 }
 
 std::string format_progress_bar(const ClusterStatus& status) {
@@ -163,14 +182,20 @@ std::string describe_backup(const ClusterStatus& status) {
 
 std::optional<double> get_rebuild_progress(const ClusterStatus& status) {
   if (!status.is_rebuild_active() || status.rebuild_total_bytes() == 0) return std::nullopt;
-  return 1 - static_cast<double>(status.rebuild_remaining_bytes()) / status.rebuild_total_bytes();
+  // The manager of release 0.5.3 or earlier counts only bytes.
+  if (status.rebuild_total_stripe_count() == 0)
+    return 1 - static_cast<double>(status.rebuild_remaining_bytes()) / status.rebuild_total_bytes();
+  return std::clamp(1 - static_cast<double>(count_remaining_stripes(status)) / status.rebuild_total_stripe_count(), 0.0,
+                    1.0);
 }
 
 std::string describe_rebuild(const ClusterStatus& status) {
   const std::string remaining_size = format_size(status.rebuild_remaining_bytes());
   if (status.is_rebuild_active()) {
-    if (!status.has_rebuild_eta_seconds()) return remaining_size + " remaining";
-    return fmt::format("{} remaining, about {:.0f} s", remaining_size, std::ceil(status.rebuild_eta_seconds()));
+    const std::string eta = status.has_rebuild_eta_seconds()
+                                ? fmt::format(", about {:.0f} s", std::ceil(status.rebuild_eta_seconds()))
+                                : "";
+    return fmt::format("{} remaining{}{}", remaining_size, eta, describe_bottleneck(status));
   }
   if (status.unavailable_count() > 0) return "waiting: unavailable stripes cannot be rebuilt until their pieces return";
   if (status.rebuild_remaining_bytes() == 0) return status.is_rebalancing() ? "idle, rebalancing" : "idle";
@@ -224,6 +249,7 @@ Json convert_status_to_json(const ClusterStatus& status) {
   for (const auto& code : status.stored_codes()) stored_codes[format_code(code)] = code.stripe_count();
   Json faults = Json::array();
   for (const Fault& fault : list_faults(status)) faults.push_back(fault.description);
+  const RebuildBottleneck bottleneck = find_rebuild_bottleneck(status);
   return {
       {"health", format_health(status)},
       {"faults", faults},
@@ -255,6 +281,10 @@ Json convert_status_to_json(const ClusterStatus& status) {
         {"bytes_remaining", status.rebuild_remaining_bytes()},
         {"bytes_total", status.rebuild_total_bytes()},
         {"bytes_rebuilt", status.rebuilt_bytes()},
+        {"stripes_remaining", count_remaining_stripes(status)},
+        {"stripes_total", status.rebuild_total_stripe_count()},
+        {"limited_by", bottleneck.limited_by ? Json(*bottleneck.limited_by) : Json()},
+        {"slow_servers", bottleneck.slow_servers},
         {"eta_seconds", status.has_rebuild_eta_seconds() ? Json(status.rebuild_eta_seconds()) : Json()}}},
       {"metadata",
        {{"fully_replicated", status.is_metadata_fully_replicated()},

@@ -46,12 +46,17 @@ class RebuildPlanner {
 
   // True while tasks that restore redundancy are running or waiting for their turn.
   bool is_rebuilding() const { return rebuild_start_.has_value(); }
+  bool is_task_running(GroupId group, uint64_t task_id) const {
+    const auto task = tasks_.find(group);
+    return task != tasks_.end() && task->second.id == task_id;
+  }
   // True if a slot of `group` needs another drive and none is possible.
   bool is_blocked(GroupId group) const { return blocked_groups_.contains(group); }
   const std::set<GroupId>& get_blocked_groups() const { return blocked_groups_; }
   bool avoids_slow_drive(DriveId drive) const { return is_rebuilding() && chooser_.is_slow(drive); }
-  // Returns the bytes per second since is_rebuilding() became true, once there are any.
-  std::optional<double> get_rebuild_rate() const;
+  // Returns the bytes per second since is_rebuilding() became true, once there are any. The running tasks have stored
+  // `transferred_bytes`.
+  std::optional<double> get_rebuild_rate(uint64_t transferred_bytes) const;
 
  private:
   struct RunningTask {

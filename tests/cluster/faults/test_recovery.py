@@ -93,6 +93,27 @@ def test_ride_through_benchmark_restores_redundancy(base_port):
     assert report["survivor_imbalance"]["server"] < 2
     assert report["read_back_bytes"] == report["dataset_bytes"] + report["checkpoint_bytes"]
     assert len(report["destroyed_servers"]) == 2
+    phases = report["time_breakdown"]["phases"]
+    assert "4.5 reads per byte" in phases["rebuild"]["limit_method"]
+    assert 4.4 < report["link_bytes_per_lost_byte"] < 16
+    for phase in phases.values():
+        assert 0 < phase["p50_seconds"] <= phase["p90_seconds"] <= phase["last_seconds"] <= phase["seconds"]
+    assert phases["rebuild"]["waits"]["source_drive"] > 0
+
+
+def test_ride_through_benchmark_fills_the_lost_server_through_existing_mounts(prepare_cluster, tmp_path):
+    cluster = prepare_cluster()
+    cluster.create("--set", "rebuild.grace_period=2s", "--set", "rebalance.mode=off", servers=14)
+    command = ["bench", "ride-through", "--config", cluster.config, "--mounts", cluster.mount(), "--servers", 14]
+    command += ["--bytes-per-server", "8MiB", "--writers", 2, "--grace-period", "2s", "--healthy-duration", "1s"]
+    command += ["--read-rate", "8MiB", "--extra-lost-bytes", "32MiB", "--lost-server", 5, "--report-dir", tmp_path]
+    text = run_dcfs(*command, "--fault-command", f"kill -KILL {cluster.get_servers()[5]['pids'][0]}").stdout
+    assert text == (tmp_path / "report.txt").read_text()
+    assert "| rebuild " in (tmp_path / "before-read-back.txt").read_text()
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["lost_servers"] == [5]
+    assert 31 * MIB < report["extra_lost_bytes"]["stored"] < report["lost_bytes"]
+    assert report["read_back_bytes"] >= report["dataset_bytes"] + 8 * 31 * MIB
 
 
 def test_ride_through_benchmark_joins_clients_and_waits_for_external_faults(prepare_cluster):

@@ -203,6 +203,7 @@ def test_metrics_count_the_work_of_all_clients(cluster, mounts):
             "dcfs_client_read_bytes_total": 100 * 4096,
             'dcfs_client_latency_seconds_count{operation="read"}': 100,
             'dcfs_client_errors_total{operation="read"}': 0,
+            'dcfs_server_repair_wait_seconds_total{cause="source_link",server="0"}': 0,
         }
         wait_until(lambda: expected.items() <= fetch_metrics(url).items())
         text = fetch_text(f"{url}/metrics")

@@ -1,6 +1,8 @@
 // The servers attribute a rebuild's time to the resource that limits it, without being told any limit.
 #include <numeric>
 
+#include "admin/status/rebuild_bottleneck.h"
+#include "admin/status/status_report.h"
 #include "simulation/system/support/fault_fixture.h"
 
 namespace dcfs {
@@ -11,6 +13,7 @@ class WaitAccountingTest : public testing::Test {
   using Activity = proto::ServerActivity;
 
   static constexpr ServerId kLostServer = 15;
+  static constexpr uint32_t kDriveCount = 2;  // Each has its own thread.
 
   // Applies `limits` to every server, and rebuilds kLostServer.
   void rebuild_server(const MachineLimits& limits) {
@@ -19,7 +22,13 @@ class WaitAccountingTest : public testing::Test {
     cluster_.crash_server(kLostServer);
     ASSERT_TRUE(cluster_.wait_for_server_state(kLostServer, proto::OUT));
     const TimePoint start_time = cluster_.get_now();
+    ASSERT_TRUE(cluster_.wait_for_status([](const auto& status) { return get_rebuild_progress(status) >= 0.5; }, 1min));
+    halfway_status_ = *cluster_.get_status();
+    const TimePoint halfway_time = cluster_.get_now();
     ASSERT_TRUE(cluster_.wait_until_healthy());
+    const double remaining_seconds = to_seconds(cluster_.get_now() - halfway_time);
+    EXPECT_GT(halfway_status_.rebuild_eta_seconds(), remaining_seconds / 3);
+    EXPECT_LT(halfway_status_.rebuild_eta_seconds(), remaining_seconds * 3);
     rebuild_ms_ = (cluster_.get_now() - start_time) / 1ms;
     cluster_.run_for(2s);
     status_ = *cluster_.get_status();
@@ -55,16 +64,20 @@ class WaitAccountingTest : public testing::Test {
 
   ClusterWithFiles cluster_{
       {.server_count = kLostServer + 1,
+       .drives_per_server = kDriveCount,
        .settings = {{"rebuild.grace_period", "3s"}, {"layout.piece_size", "128KiB"}, {"layout.cell_size", "32KiB"}}}};
   double rebuild_ms_ = 0;
-  proto::GetClusterStatus::Response status_;
+  ClusterStatus halfway_status_;
+  ClusterStatus status_;
 };
 
 TEST_F(WaitAccountingTest, SlowDrivesAreTheCause) {
   constexpr uint64_t kBandwidth = kMiB;
-  rebuild_server({.drive_speed = {.bandwidth = kBandwidth}});
+  rebuild_server({.drive_speed = {.bandwidth = kBandwidth / kDriveCount}});
   expect_waits_to_cover_rebuild();
   EXPECT_GT(compute_share({Activity::SOURCE_DRIVE, Activity::OWN_DRIVE}), 0.8);
+  EXPECT_EQ(convert_status_to_json(halfway_status_)["rebuild"]["limited_by"], "drives");
+  EXPECT_EQ(convert_status_to_json(status_)["rebuild"]["limited_by"], nullptr);
   const double transfer_ms = 1000 * 5.5 * status_.rebuilt_bytes() / kLostServer / kBandwidth;
   EXPECT_GT(compute_survivor_mean(&Activity::drive_busy_ms), 0.95 * transfer_ms);
 }
@@ -74,8 +87,10 @@ TEST_F(WaitAccountingTest, SlowLinksAreTheCause) {
   expect_waits_to_cover_rebuild();
   EXPECT_GT(compute_share({Activity::SOURCE_LINK, Activity::OWN_LINK, Activity::CREDIT}), 0.8);
   EXPECT_GT(compute_share({Activity::OWN_LINK}), 0.05);
+  EXPECT_EQ(find_rebuild_bottleneck(halfway_status_).limited_by, "links");
   const double received_bytes = compute_survivor_mean(&Activity::rebuild_received_bytes);
   EXPECT_GT(received_bytes * kLostServer, 4.4 * status_.rebuilt_bytes());
+  EXPECT_LT(received_bytes * kLostServer, 8.1 * status_.rebuilt_bytes());
   EXPECT_NEAR(compute_survivor_mean(&Activity::rebuild_sent_bytes), received_bytes, 0.1 * received_bytes);
 }
 
