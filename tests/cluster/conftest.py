@@ -31,6 +31,7 @@ def pytest_collection_modifyitems(items):
     for item in items:
         if any(mark.kwargs.get("raises") is not KnownIssueError for mark in item.iter_markers("xfail")):
             raise pytest.UsageError(f"{item.nodeid} has an xfail mark that accepts any error; use mark_known_issue")
+    items.sort(key=lambda item: item.get_closest_marker("slow") is None)
 
 
 @pytest.fixture

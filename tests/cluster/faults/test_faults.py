@@ -191,6 +191,7 @@ def test_a_pause_of_40_seconds_rebuilds_nothing(prepare_cluster):
 
 
 @pytest.mark.parametrize("victim_count", [1, 2])
+@pytest.mark.slow
 def test_twenty_flaps_move_the_data_at_most_once(prepare_cluster, victim_count):
     cluster = prepare_cluster()
     cluster.create("--set", "rebuild.grace_period=1s", "--set", "membership.down_timeout=1s", servers=14)
@@ -529,6 +530,7 @@ def test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_dow
         assert spare_count < 0 or (mount / f"file-{index}").read_bytes() == make_data(4 * KIB, index)
 
 
+@pytest.mark.slow
 def test_flapping_makes_slow_survivors_write_the_data_at_most_once(prepare_cluster):
     cluster = prepare_cluster()
     settings = ["--set", "rebuild.grace_period=1s", "--set", "membership.down_timeout=1s"]

@@ -189,6 +189,7 @@ def test_a_client_survives_an_exhausted_heap(cluster, tmp_path):
     exhaust_heap(cluster, tmp_path, duration_seconds=3)
 
 
+@pytest.mark.slow
 def test_a_client_survives_a_heap_that_stays_exhausted(cluster, tmp_path):
     exhaust_heap(cluster, tmp_path, duration_seconds=30)
 

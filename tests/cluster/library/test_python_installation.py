@@ -4,6 +4,7 @@ import os
 import shutil
 import sys
 
+import pytest
 from harness import LIBRARY, REPOSITORY, run_command
 
 # Takes libdcfs from the build directory, because compiling it again would take minutes.
@@ -14,6 +15,7 @@ add_custom_target(libdcfs COMMAND mkdir -p lib COMMAND cp {LIBRARY}.1 lib)
 """
 
 
+@pytest.mark.slow
 def test_pip_installs_a_working_package_from_the_git_url(cluster, tmp_path):
     repository, target = tmp_path / "repository", tmp_path / "target"
     for name in "python", "include", "src/library":

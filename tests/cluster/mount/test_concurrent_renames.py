@@ -69,6 +69,7 @@ def test_exactly_one_client_moves_each_name(cluster, rename_functions):
 
 @requires_root
 @pytest.mark.parametrize("create", [os.mknod, os.mkdir, os.mkfifo])
+@pytest.mark.slow
 def test_exactly_one_caller_outside_the_pid_namespace_moves_each_name(cluster, create):
     root = cluster.mount()
     cluster.client_command = [*NEW_PID_NAMESPACE, DCFS]

@@ -8,6 +8,7 @@ import os
 import tempfile
 from pathlib import Path
 
+import pytest
 from harness import import_package
 from random_calls import USERS, CallGenerator, DirectoryClient, ReadOnlyMappingClient, Subject, compare_subjects
 from system_calls import in_each_kernel_mode, requires_root, run_in_child, switch_user
@@ -53,6 +54,7 @@ def test_mounts_behave_like_a_local_directory_during_upgrades(mounts, common_mou
         test_two_mounts_behave_like_a_local_directory(mounts, common_mount_options)
 
 
+@pytest.mark.slow
 def test_library_behaves_like_a_local_directory(cluster):
     dcfs = import_package()
     configs = [cluster.copy_client_config(user_id) for user_id, _, _ in USERS]

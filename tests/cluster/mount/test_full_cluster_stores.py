@@ -50,6 +50,7 @@ def test_stores_to_written_pages_survive_on_a_full_cluster(small_cluster, has_ea
     assert (other / "file").read_bytes().count(b"s") == max(earlier_size, stored_size)
 
 
+@pytest.mark.slow
 def test_a_file_that_is_open_for_stores_can_be_copied_from_a_full_cluster(small_cluster, tmp_path):
     mount, other, data = small_cluster.mount(), small_cluster.mount(), make_data(20 * MIB, seed=1)
     (mount / "file").write_bytes(data)

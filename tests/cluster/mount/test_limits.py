@@ -179,6 +179,7 @@ def test_listings_of_a_changing_directory_stay_within_the_memory_limit(cluster):
 
 
 @pytest.mark.skipif(KERNEL_VERSION < [6, 18], reason="needs FUSE_NOTIFY_PRUNE")
+@pytest.mark.slow
 def test_cached_inodes_stay_within_the_memory_limit(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create(servers=5, drive_size="64MiB")

@@ -127,6 +127,7 @@ def test_a_split_write_tears_no_block_across_a_restart(cluster, shape):
     assert (second / "file").read_bytes() == b"w" * FILE_SIZE
 
 
+@pytest.mark.slow
 def test_an_append_stays_contiguous_across_a_restart(cluster):
     first, second = cluster.mount(), cluster.mount()
     (second / "file").write_bytes(b"")

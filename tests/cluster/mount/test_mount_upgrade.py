@@ -393,6 +393,7 @@ def call_with_many_open_files(function, mount, is_writing):
     return run_in_children(lambda call: call(), zip([call_function, *calls]))[0]
 
 
+@pytest.mark.slow
 def test_upgrades_with_many_open_files_are_quick(cluster):
     mount = cluster.mount()
     process_id = cluster.mount_processes[mount].pid

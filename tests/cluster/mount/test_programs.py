@@ -23,6 +23,7 @@ def test_fio_verifies_on_both_mounts(cluster, workload, tmp_path):
 
 @pytest.mark.smoke
 @in_each_kernel_mode
+@pytest.mark.slow
 def test_copied_and_extracted_trees_equal_their_source(cluster, tmp_path):
     first, second = cluster.mount(), cluster.mount()
     source = REPOSITORY / "src"

@@ -133,6 +133,7 @@ def test_a_running_mount_keeps_its_pages_for_longer_than_a_lease(mounts):
 
 
 @requires_root
+@pytest.mark.slow
 def test_a_cut_off_mount_shows_no_old_byte_of_a_huge_mapping(prepare_cluster):
     cluster = prepare_cluster(cluster_type=NetworkedCluster)
     cluster.create(servers=6)

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from harness import BUILD_DIRECTORY, REPOSITORY, make_data, run_command, wait_until
 from system_calls import requires_root
-from worker import HOST_NETWORK_NAMESPACE
+from worker import IN_HOST_NETWORK
 
 GLIBC_FILE_NAMES = ["libc.so.6", "libdl.so.2", "libm.so.6", "libpthread.so.0", "librt.so.1", "ld-linux-x86-64.so.2"]
 
@@ -16,8 +16,7 @@ GLIBC_FILE_NAMES = ["libc.so.6", "libdl.so.2", "libm.so.6", "libpthread.so.0", "
 def create_root(directory):
     prefix, root = directory / "glibc", directory / "root"
     options = ["--yes", "--override-channels", "--channel", "conda-forge", "--prefix", prefix]
-    micromamba = ["nsenter", f"--net={HOST_NETWORK_NAMESPACE}", "micromamba"]
-    run_command(*micromamba, "create", *options, "sysroot_linux-64=2.34", "libgcc=15")
+    run_command(*IN_HOST_NETWORK, "micromamba", "create", *options, "sysroot_linux-64=2.34", "libgcc=15")
     (root / "lib64").mkdir(parents=True)
     for name in GLIBC_FILE_NAMES:
         shutil.copy(prefix / "x86_64-conda-linux-gnu/sysroot/lib64" / name, root / "lib64")
@@ -37,8 +36,10 @@ def check_symbols(prefix):
 
 @requires_root
 @pytest.mark.skipif(not shutil.which("micromamba"), reason="scripts/build-client needs micromamba")
+@pytest.mark.slow
 def test_the_mount_the_commands_and_the_library_need_only_glibc_2_34(cluster, tmp_path):
-    tarball, package = run_command(REPOSITORY / "packaging/package-client", BUILD_DIRECTORY, tmp_path).stdout.split()
+    script_path = REPOSITORY / "packaging/package-client"
+    tarball, package = run_command(*IN_HOST_NETWORK, script_path, BUILD_DIRECTORY, tmp_path).stdout.split()
     root = create_root(tmp_path)
     run_command("dpkg-deb", "--extract", package, root)
     run_command("tar", "--extract", "--file", tarball, "--directory", root)

@@ -6,6 +6,7 @@ import os
 import struct
 from pathlib import Path
 
+import pytest
 from cluster_image import describe_tree, extract_image
 from harness import KIB, MIB, compute_crc32c, make_data, run_command, run_dcfs
 
@@ -37,6 +38,7 @@ def use_volumes(cluster, mount):
 
 
 # One test for all images, because they use the same ports.
+@pytest.mark.slow
 def test_every_image_opens_whole(prepare_cluster):
     assert IMAGES
     for image in IMAGES:

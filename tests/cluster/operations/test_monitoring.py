@@ -281,6 +281,7 @@ def test_the_page_follows_a_rebuild(slow_cluster, browser):
     assert not browser.find_element(By.ID, "servers").is_displayed()
 
 
+@pytest.mark.slow
 def test_the_page_and_the_status_name_the_servers_to_restart(cluster, browser):
     path = cluster.mount() / "shard"
     path.write_bytes(make_data(96 * MIB, seed=2))

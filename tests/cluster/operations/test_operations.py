@@ -50,6 +50,7 @@ def list_fills(status):
     return [server["used_raw_bytes"] / server["drives"][0]["raw_bytes"] for server in status["servers"]]
 
 
+@pytest.mark.slow
 def test_added_servers_of_another_size_take_their_share_by_copy(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--set", "layout.piece_size=128KiB", servers=16, drive_size="512MiB")
@@ -93,6 +94,7 @@ def test_drained_servers_and_drives_are_removed_without_a_rebuild(prepare_cluste
     check_files(cluster.mount() / "files", 8, 17 * MIB)
 
 
+@pytest.mark.slow
 def test_maintenance_and_a_rolling_restart_rebuild_nothing_and_fail_nothing(cluster):
     write_files(cluster.mount() / "files", 8, 17 * MIB)
     leader = cluster.get_status()["metadata"]["leader_servers"][0]
@@ -148,6 +150,7 @@ def test_parity_can_be_raised_on_a_running_cluster_that_is_large_enough(prepare_
     check_files(cluster.mount() / "new", 2, 9 * MIB)
 
 
+@pytest.mark.slow
 def test_files_lost_with_three_servers_are_counted_until_they_are_deleted(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--set", "rebuild.grace_period=3s", "--set", "metadata.shards=1", servers=14)
@@ -175,6 +178,7 @@ def test_growth_benchmark_moves_about_the_minimum(base_port):
     assert 0.8 <= report["copied_bytes"] / report["minimum_bytes"] <= 1.2
 
 
+@pytest.mark.slow
 def test_simulate_projects_a_small_cluster_and_refuses_an_overloaded_one():
     shape = [
         "--servers",

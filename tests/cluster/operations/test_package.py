@@ -11,6 +11,9 @@ import pytest
 from harness import BUILD_DIRECTORY, REPOSITORY, run_command, run_dcfs
 from system_calls import HAS_SYNCFS, expect_errno, requires_root
 
+# One worker runs them all, so that the package is built once.
+pytestmark = [pytest.mark.slow, pytest.mark.xdist_group("package")]
+
 
 @pytest.fixture(scope="module")
 def package(tmp_path_factory):

@@ -239,6 +239,7 @@ def test_a_vectored_write_that_fills_the_cluster_stores_exactly_its_short_count(
 
 
 @requires_x86_64
+@pytest.mark.slow
 def test_an_asynchronous_write_that_fills_the_cluster_tears_no_block(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create(servers=6, drive_size="64MiB")

@@ -1,5 +1,6 @@
 import json
 
+import pytest
 from harness import run_dcfs
 
 MEMORY_LIMIT_MIB = 64
@@ -7,6 +8,7 @@ MEMORY_LIMIT_MIB = 64
 FIXED_MEMORY_MIB = 48
 
 
+@pytest.mark.slow
 def test_every_workload_verifies_its_data_within_the_memory_limit(base_port):
     shape = ("--servers", "12", "--base-port", str(base_port), "--mount-count", "2", "--sparse-drives")
     load = ("--streams", "2", "--file-size", "96MiB", "--writers", "64", "--read-duration", "500ms")

@@ -7,7 +7,7 @@ import pytest
 from harness import DCFS, wait_until
 from training_job import run_training_job
 
-MAX_LEVEL = 5
+MAX_LEVEL = 6
 
 
 def create_unfinalized_cluster(prepare_cluster, *arguments, servers=5):
