@@ -120,4 +120,25 @@ std::optional<PieceRange> PartialStripe::find_piece(uint32_t piece_index) const 
   return pieces_[piece_index];
 }
 
+PieceRange merge_piece_ranges(const StripeLayout& layout, const PieceRange& first, const PieceRange& second) {
+  DCFS_CHECK(first.piece_index == second.piece_index && first.offset == second.offset &&
+             first.get_length() == second.get_length());
+  const BlockSet omitted = first.omitted & second.omitted;
+  PieceRange result{first.piece_index, first.offset,
+                    Buffer::allocate(first.get_length() - omitted.count() * kBlockSize), first.checksums, omitted};
+  const uint32_t stride = layout.get_checksum_stride(first.piece_index);
+  const uint8_t* first_block = first.data.data();
+  const uint8_t* second_block = second.data.data();
+  uint8_t* result_block = result.data.data();
+  for (uint32_t position = 0, count = first.get_length() / kBlockSize; position < count; ++position) {
+    const uint32_t block = first.offset / kBlockSize + position;
+    if (omitted[block]) continue;
+    if (first.omitted[block]) second.checksums.copy(&result.checksums[position * stride], stride, position * stride);
+    result_block = std::copy_n(first.omitted[block] ? second_block : first_block, kBlockSize, result_block);
+    if (!first.omitted[block]) first_block += kBlockSize;
+    if (!second.omitted[block]) second_block += kBlockSize;
+  }
+  return result;
+}
+
 }  // namespace dcfs

@@ -29,4 +29,8 @@ class PartialStripe {
   StripeBlocks intact_blocks_;
 };
 
+// Returns a range with the blocks of both ranges, which have the same piece and span. The checksums of each block are
+// from the range that has it.
+PieceRange merge_piece_ranges(const StripeLayout& layout, const PieceRange& first, const PieceRange& second);
+
 }  // namespace dcfs

@@ -413,6 +413,8 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
   description.set_metadata_disk_fault(server.state.metadata_disk_fault());
   if (const proto::Heartbeat::Request* heartbeat = membership_.find_heartbeat(server.record->id())) {
     description.set_metadata_disk_fault(heartbeat->metadata_disk_fault());
+    *description.mutable_link() = heartbeat->link();
+    *description.mutable_rebuild_traffic() = heartbeat->rebuild_traffic();
     if (heartbeat->has_connection_refusal_age_ms())
       description.set_connection_refusal_age_ms(heartbeat->connection_refusal_age_ms());
     if (heartbeat->has_activity()) *description.mutable_activity() = heartbeat->activity();

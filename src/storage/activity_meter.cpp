@@ -47,12 +47,11 @@ Activity ActivityMeter::record_sample(const std::vector<ThreadActivity>& threads
     total_waits_[cause] += waits[cause];
     activity.add_repair_wait_ms(std::llround(1000 * total_waits_[cause]));
   }
-  for (const ThreadActivity& thread : threads) {
-    activity.set_received_bytes(activity.received_bytes() + thread.received_bytes);
-    activity.set_sent_bytes(activity.sent_bytes() + thread.sent_bytes);
-    activity.set_rebuild_received_bytes(activity.rebuild_received_bytes() + thread.rebuild_received_bytes);
-    activity.set_rebuild_sent_bytes(activity.rebuild_sent_bytes() + thread.rebuild_sent_bytes);
-  }
+  // The threads share their link, and so these totals.
+  activity.set_received_bytes(threads.front().received_bytes);
+  activity.set_sent_bytes(threads.front().sent_bytes);
+  activity.set_rebuild_received_bytes(threads.front().rebuild_received_bytes);
+  activity.set_rebuild_sent_bytes(threads.front().rebuild_sent_bytes);
   record_drive_times(threads);
   activity.set_drive_busy_ms(mean_drive_busy_time_ / 1ms);
   activity.set_cpu_ms(processors.process / 1ms);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/health/load_report.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "storage/rebuild/group_task_worker.h"
@@ -173,6 +174,9 @@ Task<proto::Heartbeat::Request> HeartbeatSender::build_request() {
   for (const ServerId id : prober_.list_unreachable_servers()) request.add_unreachable_server_ids(id);
   request.set_report_id(report_id_);
   request.set_sequence(++last_sequence_);
+  *request.mutable_rebuild_traffic() = threads_.source_loads.get_traffic(cluster_.get_endpoint());
+  *request.mutable_link() =
+      serialize_link_load(cluster_.get_endpoint().measure_link_load(TrafficClass::kGentleRebuild));
   if (options_.get_metadata_disk_fault) request.set_metadata_disk_fault(options_.get_metadata_disk_fault());
   if (options_.get_connection_refusal_age) {
     if (const auto age = options_.get_connection_refusal_age()) request.set_connection_refusal_age_ms(*age / 1ms);

@@ -17,6 +17,8 @@ class SimulatedLink {
  public:
   void set_capacity(LinkCapacity capacity) { capacity_ = capacity; }
   bool is_limited() const { return capacity_.bandwidth > 0; }
+  void count_bytes(uint64_t byte_count) { total_bytes_ += byte_count; }
+  uint64_t get_total_bytes() const { return total_bytes_; }
 
   // A flow is a connection that has packets in the queue.
   void add_flow() { ++flow_count_; }
@@ -34,6 +36,7 @@ class SimulatedLink {
   uint64_t get_queued_bytes(TimePoint now) const;
 
   LinkCapacity capacity_;
+  uint64_t total_bytes_ = 0;
   uint64_t flow_count_ = 0;
   TimePoint idle_time_;  // When the queue becomes empty.
 };

@@ -73,6 +73,7 @@ void SimulatedNetwork::send_segment(SimulatedPipe& pipe, std::optional<Frame> fr
   const size_t size = frame ? frame->get_size() : 0;
   const uint64_t start_offset = pipe.untransmitted_count > 0 ? pipe.segments.back().end_offset : pipe.enqueued_offset;
   pipe.buffered_bytes += size;
+  if (pipe.source.host != pipe.destination.host) pipe.links.back()->count_bytes(kSegmentHeaderSize + size);
   pipe.segments.push_back({std::move(frame), send_time});
   const bool is_limited =
       std::ranges::any_of(pipe.links, &SimulatedLink::is_limited) && pipe.source.host != pipe.destination.host;

@@ -55,6 +55,7 @@ class SimulatedNetwork {
   void set_delay(Duration minimum, Duration maximum);
   void set_host_conditions(const std::string& host, HostConditions conditions);
   void set_link_capacity(const std::string& host, LinkCapacity capacity);
+  uint64_t get_received_bytes(const std::string& host) { return input_links_[host].get_total_bytes(); }
   // `source` and `destination` are hosts, or a host and a listener's address.
   void set_link_blocked(const std::string& source, const std::string& destination, bool is_blocked);
   void set_connects_blocked(const Address& address, bool is_blocked);

@@ -47,6 +47,8 @@ void Simulator::set_host_conditions(const std::string& host, HostConditions cond
   network_->set_host_conditions(host, conditions);
 }
 
+uint64_t Simulator::get_received_bytes(const std::string& host) const { return network_->get_received_bytes(host); }
+
 void Simulator::set_link_capacity(const std::string& host, LinkCapacity capacity) {
   network_->set_link_capacity(host, capacity);
 }

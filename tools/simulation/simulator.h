@@ -137,6 +137,8 @@ class Simulator {
   void set_host_conditions(const std::string& host, HostConditions conditions);
   // Limits the traffic between `host` and all other hosts.
   void set_link_capacity(const std::string& host, LinkCapacity capacity);
+  // Returns the bytes of the frames, with their headers, that were sent to `host`.
+  uint64_t get_received_bytes(const std::string& host) const;
   // While a direction is blocked, its frames are held, as TCP would retransmit them. New connections time out.
   void set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked);
   // Blocks or unblocks both directions between `host` and every other host, independently of blocked links.

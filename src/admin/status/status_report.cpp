@@ -31,6 +31,22 @@ std::string format_code(const proto::GetClusterStatus::Code& code) {
   return fmt::format("{}+{}", code.data_count(), code.parity_count());
 }
 
+Json convert_resource_load(const proto::ResourceLoad& load) {
+  return {{"bandwidth", load.bandwidth()}, {"queue_delay_seconds", load.queue_delay_us() / 1e6}};
+}
+
+Json convert_rebuild_traffic(const proto::RebuildTraffic& traffic) {
+  return {{"produced_bytes", traffic.produced_bytes()},
+          {"received_bytes", traffic.received_bytes()},
+          {"minimum_bytes", traffic.minimum_bytes()},
+          {"omission_bytes", traffic.omission_bytes()},
+          {"failure_bytes", traffic.failure_bytes()},
+          {"abandoned_bytes", traffic.abandoned_bytes()},
+          {"late_bytes", traffic.late_bytes()},
+          {"checksum_bytes", traffic.checksum_bytes()},
+          {"declined_reads", traffic.declined_read_count()}};
+}
+
 Json convert_server(const proto::GetClusterStatus::Server& server) {
   Json drives = Json::array();
   uint64_t used_bytes = 0;
@@ -67,6 +83,10 @@ Json convert_server(const proto::GetClusterStatus::Server& server) {
           {"rebuild_read_bytes", read_bytes},
           {"rebuild_write_bytes", written_bytes},
           {"activity", server.has_activity() ? convert_activity_to_json(server.activity()) : Json()},
+          {"rebuild_traffic", convert_rebuild_traffic(server.rebuild_traffic())},
+          {"link",
+           {{"inbound", convert_resource_load(server.link().inbound())},
+            {"outbound", convert_resource_load(server.link().outbound())}}},
           {"drives", drives}};
 }
 

@@ -6,6 +6,7 @@
 
 #include "runtime/async/traffic_class.h"
 #include "runtime/flow/link_estimator.h"
+#include "runtime/flow/link_meter.h"
 
 namespace dcfs {
 
@@ -58,6 +59,8 @@ class LinkRate {
 struct NetworkLink {
   LinkRate outbound;
   LinkRate inbound;
+  LinkMeter outbound_meter{outbound};
+  LinkMeter inbound_meter{inbound};
   // The connections on which a frame has arrived in part, by traffic class. Each class can fill the link alone.
   std::array<std::atomic<uint64_t>, kTrafficClassCount> sending_peer_counts{};
 };

@@ -2,10 +2,9 @@
 
 namespace dcfs {
 
-EndpointGroup::Member::Member(const Thread& thread, RpcEndpoint& main_endpoint, const Mailbox& main_mailbox,
-                              RpcEndpoint*& result)
+EndpointGroup::Member::Member(const Thread& thread, const RpcEndpoint& main_endpoint, RpcEndpoint*& result)
     : transport(thread.create_transport()), endpoint(*transport) {
-  endpoint.share_server_state(main_endpoint, main_mailbox);
+  endpoint.share_server_state(main_endpoint);
   result = &endpoint;
 }
 
@@ -13,7 +12,7 @@ EndpointGroup::EndpointGroup(RpcEndpoint& main_endpoint, const std::vector<Threa
     : executors_{&Executor::get_current()}, endpoints_{&main_endpoint} {
   for (const Thread& thread : other_threads) {
     executors_.push_back(thread.executor);
-    members_.emplace_back(*thread.executor, thread, main_endpoint, main_mailbox_, endpoints_.emplace_back());
+    members_.emplace_back(*thread.executor, thread, main_endpoint, endpoints_.emplace_back());
   }
   main_endpoint.set_accept_function(std::bind_front(&EndpointGroup::assign_connection, this));
 }

@@ -33,7 +33,7 @@ class EndpointGroup {
 
  private:
   struct Member {
-    Member(const Thread& thread, RpcEndpoint& main_endpoint, const Mailbox& main_mailbox, RpcEndpoint*& result);
+    Member(const Thread& thread, const RpcEndpoint& main_endpoint, RpcEndpoint*& result);
 
     std::unique_ptr<Transport> transport;
     RpcEndpoint endpoint;
@@ -44,7 +44,6 @@ class EndpointGroup {
   std::vector<Executor*> executors_;
   std::vector<RpcEndpoint*> endpoints_;
   std::array<size_t, kTrafficClassCount> connection_counts_{};
-  Mailbox main_mailbox_;
   std::deque<ThreadBound<Member>> members_;  // For the indexes from 1.
 };
 

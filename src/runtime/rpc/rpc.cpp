@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "runtime/flow/network_throttle.h"
+#include "runtime/rpc/network_interface.h"
 #include "runtime/rpc/peer_health.h"
 #include "runtime/rpc/rpc_channel.h"
 #include "runtime/rpc/rpc_server.h"
@@ -13,8 +13,7 @@ namespace dcfs {
 struct RpcEndpoint::State {
   using ChannelKey = std::pair<Address, TrafficClass>;
 
-  State(Transport& endpoint_transport, uint64_t network_bandwidth)
-      : transport(endpoint_transport), interface(network_bandwidth) {}
+  explicit State(Transport& endpoint_transport) : transport(endpoint_transport) {}
 
   std::shared_ptr<RpcChannel> get_channel(const ChannelKey& key) {
     std::shared_ptr<RpcChannel>& channel = channels[key];
@@ -36,12 +35,10 @@ struct RpcEndpoint::State {
     const TimePoint deadline = get_deadline(options.timeout);
     const size_t payload_size = get_total_size(request.payload);
     DCFS_CO_RETURN_IF_ERROR(check_frame_size(request.message.size(), payload_size));
-    if (!interface.outbound.try_transfer(options.traffic_class, payload_size)) {
-      co_await interface.outbound.transfer(options.traffic_class, payload_size, deadline);
-    }
     if (get_time() >= deadline) {
       co_return make_error(ErrorCode::kTimeout, "not sent within {}", format_duration(options.timeout));
     }
+    interface.get_link().outbound_meter.count_payload(options.traffic_class, payload_size);
     const std::shared_ptr<RpcChannel> channel = get_channel({address, options.traffic_class});
     co_return co_await channel->call(std::move(request), deadline);
   }
@@ -57,12 +54,14 @@ struct RpcEndpoint::State {
 };
 
 RpcEndpoint::RpcEndpoint(Transport& transport, uint64_t network_bandwidth)
-    : state_(std::make_unique<State>(transport, network_bandwidth)) {}
+    : state_(std::make_unique<State>(transport)) {
+  set_network_bandwidth(network_bandwidth);
+}
 
 RpcEndpoint::~RpcEndpoint() = default;
 
 Status RpcEndpoint::listen(const Address& address) {
-  NetworkLink& link = *state_->interface.link_scheduler->link;
+  NetworkLink& link = get_link();
   link.outbound.configure_for_server();
   link.inbound.configure_for_server();
   const auto on_accept = [this](std::unique_ptr<Connection> connection) {
@@ -81,11 +80,10 @@ void RpcEndpoint::share_process_state(const RpcEndpoint& other) {
   state_->interface.link_scheduler = std::make_unique<LinkScheduler>(other.state_->interface.link_scheduler->link);
 }
 
-void RpcEndpoint::share_server_state(RpcEndpoint& other, const Mailbox& mailbox) {
+void RpcEndpoint::share_server_state(const RpcEndpoint& other) {
   share_process_state(other);
   state_->server.share_admission(other.state_->server);
-  state_->interface.outbound.share_limit(other.state_->interface.outbound, mailbox);
-  state_->interface.inbound.share_limit(other.state_->interface.inbound, mailbox);
+  state_->interface.throttle = other.state_->interface.throttle;
 }
 
 void RpcEndpoint::set_peer_authorizer(std::function<Status(const PeerIdentity&)> authorizer) {
@@ -111,25 +109,27 @@ void RpcEndpoint::serve_connection(std::unique_ptr<Connection> connection) {
 }
 
 void RpcEndpoint::set_network_bandwidth(uint64_t network_bandwidth) {
-  state_->interface.outbound.set_bandwidth(network_bandwidth);
-  state_->interface.inbound.set_bandwidth(network_bandwidth);
+  state_->interface.throttle->set_bandwidth(network_bandwidth);
 }
 
-double RpcEndpoint::get_measured_outbound_bandwidth() const {
-  return state_->interface.outbound.get_measured_bandwidth();
-}
+NetworkLink& RpcEndpoint::get_link() const { return state_->interface.get_link(); }
 
-Duration RpcEndpoint::estimate_queue_delay(TrafficClass traffic_class) const {
-  return std::max(state_->interface.outbound.estimate_queue_delay(traffic_class),
-                  state_->interface.inbound.estimate_queue_delay(traffic_class));
+LinkLoad RpcEndpoint::measure_link_load(TrafficClass traffic_class) const {
+  const TimePoint now = get_time();
+  return {get_link().inbound_meter.measure_load(traffic_class, now),
+          get_link().outbound_meter.measure_load(traffic_class, now)};
 }
 
 uint64_t RpcEndpoint::get_sent_payload_bytes(TrafficClass traffic_class) const {
-  return state_->interface.outbound.get_transferred_bytes(traffic_class);
+  return get_link().outbound_meter.get_payload_bytes(traffic_class);
 }
 
 uint64_t RpcEndpoint::get_received_payload_bytes(TrafficClass traffic_class) const {
-  return state_->interface.inbound.get_transferred_bytes(traffic_class);
+  return get_link().inbound_meter.get_payload_bytes(traffic_class);
+}
+
+uint64_t RpcEndpoint::get_late_payload_bytes(TrafficClass traffic_class) const {
+  return get_link().inbound_meter.get_late_payload_bytes(traffic_class);
 }
 
 Task<Result<Buffer>> RpcEndpoint::call_method(const Address& address, const MethodDescriptor& method,

@@ -15,9 +15,10 @@
 // payload, which is neither parsed nor copied. A received payload is one Buffer::allocate allocation.
 namespace dcfs {
 
-class Mailbox;
 class PeerHealth;
 class RpcServer;
+struct LinkLoad;
+struct NetworkLink;
 
 // An endpoint stops receiving the requests of a traffic class while its running calls cost this much.
 inline constexpr uint64_t kRequestBytesPerClass = kGiB;
@@ -59,7 +60,7 @@ using SerializedHandler = std::function<Task<Result<std::string>>(std::string, C
 // never retries a call. It must outlive its calls and services, and its transport must outlive it.
 class RpcEndpoint {
  public:
-  // `network_bandwidth` limits sent and received payload bytes per second, separately. 0 means unlimited.
+  // `network_bandwidth` is that of its NetworkThrottle.
   explicit RpcEndpoint(Transport& transport, uint64_t network_bandwidth = 0);
   ~RpcEndpoint();
 
@@ -69,9 +70,8 @@ class RpcEndpoint {
   // Adopts the peer health and the link rates of another endpoint of this process, which may belong to another thread.
   // Call it before this endpoint has any connection.
   void share_process_state(const RpcEndpoint& other);
-  // Also adopts its request budgets and its network throttle. `mailbox` belongs to the executor of `other`, and both
-  // must outlive this endpoint.
-  void share_server_state(RpcEndpoint& other, const Mailbox& mailbox);
+  // Also adopts its request budgets and its network throttle.
+  void share_server_state(const RpcEndpoint& other);
   // Passes accepted connections to `on_accept` instead of serve_connection(), unless it is empty.
   void set_accept_function(Listener::AcceptFunction on_accept);
   void serve_connection(std::unique_ptr<Connection> connection);
@@ -119,18 +119,18 @@ class RpcEndpoint {
   Task<Result<std::string>> forward_call(Address address, MethodId method_id, std::string message, Role caller_role,
                                          CallOptions options);
 
-  // In bytes per second. Infinite without a throttle.
-  double get_measured_outbound_bandwidth() const;
-  // Estimates how long a payload would wait in the busier direction of the network throttle. 0 without a throttle.
-  Duration estimate_queue_delay(TrafficClass traffic_class) const;
-  // The totals over requests and responses since construction.
+  LinkLoad measure_link_load(TrafficClass traffic_class) const;
+  // The totals over the requests and responses of all endpoints that share this one's link.
   uint64_t get_sent_payload_bytes(TrafficClass traffic_class) const;
   uint64_t get_received_payload_bytes(TrafficClass traffic_class) const;
+  // The part of the received bytes that answered calls which had been cancelled or had timed out.
+  uint64_t get_late_payload_bytes(TrafficClass traffic_class) const;
 
  private:
   friend class RpcService;
   struct State;
 
+  NetworkLink& get_link() const;
   // Fills `response` and returns the response payload.
   Task<Result<Buffer>> call_method(const Address& address, const MethodDescriptor& method,
                                    const google::protobuf::MessageLite& request, BufferChain payload,

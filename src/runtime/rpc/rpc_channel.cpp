@@ -3,7 +3,6 @@
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "proto/rpc.pb.h"
-#include "runtime/rpc/paced_connection.h"
 #include "runtime/rpc/peer_health.h"
 
 namespace dcfs {
@@ -13,7 +12,6 @@ constexpr Duration kCheckInterval = timeouts::kStallTimeout / 2;
 // While calls wait, a probe gives TCP something to acknowledge after this many checks without a response.
 constexpr int kChecksPerProbe = 4;
 constexpr uint64_t kUnusedCallId = 0;
-constexpr uint64_t kMaxThrottledResponseBytes = 16 * kMiB;
 
 Frame make_cancellation(uint64_t call_id) {
   return {.call_id = call_id, .method_id = get_method_descriptor<proto::CancelCall>().id};
@@ -52,14 +50,15 @@ Task<> RpcChannel::run(Transport& transport, NetworkInterface& interface, PeerHe
     co_return;
   }
   (*connection)->set_arrival_handler([&] { peer_health.record_answer(address_); });
-  *connection = schedule_connection(std::move(*connection), *interface.link_scheduler);
+  *connection = interface.wrap_connection(std::move(*connection));
   is_connected_ = true;
   std::function<void(Duration)> on_sent;
   if (traffic_class_ == TrafficClass::kControl)
     on_sent = [&](Duration duration) { peer_health.record_send_duration(duration); };
   TaskScope scope;
   scope.spawn([&]() -> Task<> { close(co_await send_queue_.run(**connection, on_sent)); }, traffic_class_);
-  scope.spawn([&]() -> Task<> { close(co_await receive_responses(**connection, interface.inbound)); }, traffic_class_);
+  scope.spawn([&]() -> Task<> { close(co_await receive_responses(**connection, interface.get_link().inbound_meter)); },
+              traffic_class_);
   scope.spawn([&]() -> Task<> {
     co_await wait_until_stalled(**connection);
     is_retired_ = true;
@@ -77,33 +76,18 @@ Task<Result<std::unique_ptr<Connection>>> RpcChannel::connect(Transport& transpo
   }
 }
 
-Task<Status> RpcChannel::receive_responses(Connection& connection, NetworkThrottle& throttle) {
-  Semaphore throttled_bytes(kMaxThrottledResponseBytes);
-  TaskScope scope;
+Task<Status> RpcChannel::receive_responses(Connection& connection, LinkMeter& meter) {
   while (true) {
-    Result<Frame> response = co_await connection.receive();
-    if (!response.is_ok()) co_return response.get_status();
+    DCFS_CO_ASSIGN_OR_RETURN(Frame response, co_await connection.receive());
     has_received_ = true;
-    // The response to a cancelled call is charged too, because it has used the network.
-    const size_t payload_size = get_total_size(response->payload);
-    if (throttle.try_transfer(traffic_class_, payload_size)) {
-      complete_call(std::move(*response));
+    const size_t payload_size = get_total_size(response.payload);
+    meter.count_payload(traffic_class_, payload_size);
+    if (const auto entry = pending_calls_.extract(response.call_id)) {
+      entry.mapped()->result.emplace(std::move(response));
+      entry.mapped()->waiter.wake();
     } else {
-      Semaphore::Permit permit = co_await throttled_bytes.acquire(payload_size);
-      scope.spawn(complete_after_throttle(std::move(*response), throttle, std::move(permit)));
+      meter.count_late_payload(traffic_class_, payload_size);
     }
-  }
-}
-
-Task<> RpcChannel::complete_after_throttle(Frame response, NetworkThrottle& throttle, Semaphore::Permit /*permit*/) {
-  co_await throttle.transfer(traffic_class_, get_total_size(response.payload));
-  complete_call(std::move(response));
-}
-
-void RpcChannel::complete_call(Frame response) {
-  if (const auto entry = pending_calls_.extract(response.call_id)) {
-    entry.mapped()->result.emplace(std::move(response));
-    entry.mapped()->waiter.wake();
   }
 }
 

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "runtime/flow/network_throttle.h"
+#include "runtime/rpc/network_interface.h"
 #include "runtime/rpc/send_queue.h"
 
 namespace dcfs {
@@ -44,9 +44,7 @@ class RpcChannel {
   };
 
   Task<Result<std::unique_ptr<Connection>>> connect(Transport& transport);
-  Task<Status> receive_responses(Connection& connection, NetworkThrottle& throttle);
-  Task<> complete_after_throttle(Frame response, NetworkThrottle& throttle, Semaphore::Permit permit);
-  void complete_call(Frame response);
+  Task<Status> receive_responses(Connection& connection, LinkMeter& meter);
   SendQueue::Ticket send_frame(Frame frame);
   Task<> wait_until_stalled(const Connection& connection);
   Task<> drain_calls(const Connection& connection);

@@ -8,7 +8,6 @@
 #include "common/timeouts.h"
 #include "proto/rpc.pb.h"
 #include "runtime/async/shared_semaphore.h"
-#include "runtime/rpc/paced_connection.h"
 #include "runtime/rpc/send_queue.h"
 
 namespace dcfs {
@@ -157,7 +156,7 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> connection) {
     failed.notify_all();
   });
   const PeerIdentity identity = connection->get_peer_identity();
-  connection = schedule_connection(std::move(connection), *interface_.link_scheduler);
+  connection = interface_.wrap_connection(std::move(connection));
   const auto peer = std::make_shared<Peer>();
   peer->identity = identity;
   peer->connection_id = ++admission_->connection_count;
@@ -266,10 +265,7 @@ Task<> RpcServer::run_until_cancelled(const Method& method, std::unique_ptr<Inco
 
 Task<> RpcServer::run_handler(const Method& method, std::unique_ptr<IncomingCall> call) {
   const TrafficClass traffic_class = call->context.traffic_class;
-  const size_t request_payload_size = call->context.request_payload.size();
-  if (!interface_.inbound.try_transfer(traffic_class, request_payload_size)) {
-    co_await interface_.inbound.transfer(traffic_class, request_payload_size);
-  }
+  interface_.get_link().inbound_meter.count_payload(traffic_class, call->context.request_payload.size());
   Result<std::string> message = co_await method.handler(std::move(call->message), call->context);
   if (!message.is_ok()) co_return call->fail(message.get_status());
   if (!call->is_response_expected()) co_return;
@@ -278,10 +274,8 @@ Task<> RpcServer::run_handler(const Method& method, std::unique_ptr<IncomingCall
   if (const Status status = check_frame_size(response.message.size(), get_total_size(response.payload));
       !status.is_ok()) {
     call->fail(status.add_context("response to " + method.descriptor.name));
-  } else if (interface_.outbound.try_transfer(traffic_class, get_total_size(response.payload))) {
-    call->respond(std::move(response));
   } else {
-    co_await interface_.outbound.transfer(traffic_class, get_total_size(response.payload));
+    interface_.get_link().outbound_meter.count_payload(traffic_class, get_total_size(response.payload));
     call->respond(std::move(response));
   }
 }

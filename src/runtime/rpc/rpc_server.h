@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "runtime/flow/network_throttle.h"
+#include "runtime/rpc/network_interface.h"
 #include "runtime/rpc/rpc.h"
 
 namespace dcfs {

@@ -3,6 +3,7 @@
 #include <bit>
 #include <functional>
 
+#include "cluster/health/load_report.h"
 #include "cluster/recovery/generation.h"
 #include "cluster/recovery/witness_set.h"
 #include "common/timeouts.h"
@@ -25,19 +26,14 @@ IoOrigin get_origin(const CallContext& context, TrafficClass traffic_class, uint
   return {traffic_class, context.connection_id * kFlowsPerConnection + std::bit_width(length)};
 }
 
-uint32_t get_delay_us(Duration delay) { return std::min<int64_t>(delay / 1us, UINT32_MAX); }
-
-void report_drive_load(const PieceStore& store, TrafficClass traffic_class, auto& response) {
-  response.set_queue_delay_us(get_delay_us(store.estimate_queue_delay(traffic_class)));
-  response.set_bandwidth(static_cast<uint64_t>(store.get_measured_bandwidth()));
+ResourceLoad measure_drive_load(const PieceStore& store, TrafficClass traffic_class) {
+  return {store.get_measured_bandwidth(), store.estimate_queue_delay(traffic_class)};
 }
 
-// Replaces the drive's figures where the network is the bottleneck.
-void report_network_load(const RpcEndpoint& endpoint, TrafficClass traffic_class, auto& response) {
-  response.set_queue_delay_us(
-      std::max(response.queue_delay_us(), get_delay_us(endpoint.estimate_queue_delay(traffic_class))));
-  response.set_bandwidth(static_cast<uint64_t>(
-      std::min(static_cast<double>(response.bandwidth()), endpoint.get_measured_outbound_bandwidth())));
+void report_drive_load(const PieceStore& store, TrafficClass traffic_class, auto& response) {
+  const ResourceLoad load = measure_drive_load(store, traffic_class);
+  response.set_queue_delay_us(serialize_delay_us(load.queue_delay));
+  response.set_bandwidth(static_cast<uint64_t>(load.bandwidth));
 }
 
 Status validate_read(const proto::ReadPiece::Request& request, const std::optional<StripeLayout>& layout) {
@@ -66,8 +62,8 @@ struct ReadResult {
   BufferChain payload;
 };
 
-Task<Result<ReadResult>> read_from_drive(DriveThread& thread, const proto::ReadPiece::Request& request,
-                                         IoOrigin origin) {
+Task<Result<ReadResult>> read_from_drive(DriveThread& thread, const proto::ReadPiece::Request& request, IoOrigin origin,
+                                         ResourceLoad link_load) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto drive, thread.drives.find_readable_drive(request.drive_id()));
   PieceStore& store = drive->get_store();
   const PieceKey key{{request.group_id(), request.slot()}, request.stripe_id()};
@@ -77,6 +73,14 @@ Task<Result<ReadResult>> read_from_drive(DriveThread& thread, const proto::ReadP
   if (!omitted)
     co_return make_error(ErrorCode::kInvalidArgument, "omitted_blocks has {} bytes", request.omitted_blocks().size());
   const TrafficClass traffic_class = origin.traffic_class;
+  if (request.max_price() > 0 &&
+      TransferPath{measure_drive_load(store, traffic_class), link_load}.exceeds_price(
+          (make_block_set(request.offset(), request.length()) & ~*omitted).count() * kBlockSize, request.max_price())) {
+    ReadResult result;
+    result.response.set_is_declined(true);
+    report_drive_load(store, traffic_class, result.response);
+    co_return result;
+  }
   if (traffic_class <= TrafficClass::kReadAhead) drive->get_usage().record_client_read(key.slot, request.length());
   const auto hot_piece =
       traffic_class == TrafficClass::kReadAhead && omitted->none()
@@ -95,7 +99,7 @@ Task<Result<ReadResult>> read_from_drive(DriveThread& thread, const proto::ReadP
 
   ReadResult result{.payload = std::move(range->data)};
   result.response.set_checksums(std::move(range->checksums));
-  if (is_rebuild_class(traffic_class)) result.response.set_drive_time_us(get_delay_us(get_time() - start_time));
+  if (is_rebuild_class(traffic_class)) result.response.set_drive_time_us(serialize_delay_us(get_time() - start_time));
   report_drive_load(store, traffic_class, result.response);
   co_return result;
 }
@@ -262,12 +266,13 @@ Task<Result<proto::ReadPiece::Response>> PieceService::read_piece(proto::ReadPie
   DCFS_CO_RETURN_IF_ERROR(permit.check_admission());
   const IoOrigin origin = get_origin(context, get_drive_class(context, TrafficClass::kClientRead), request.length());
   ThreadBound<DriveThread>& owner = find_owner(request.drive_id());
-  auto read = [request = std::move(request), origin](DriveThread& thread) {
-    return read_from_drive(thread, request, origin);
+  const LinkLoad link = cluster_.get_endpoint().measure_link_load(origin.traffic_class);
+  auto read = [request = std::move(request), origin, link_load = link.outbound](DriveThread& thread) {
+    return read_from_drive(thread, request, origin, link_load);
   };
   DCFS_CO_ASSIGN_OR_RETURN(ReadResult result, co_await owner.call(std::move(read)));
   context.response_payload = std::move(result.payload);
-  report_network_load(cluster_.get_endpoint(), origin.traffic_class, result.response);
+  *result.response.mutable_link() = serialize_link_load(link);
   co_return std::move(result.response);
 }
 
@@ -284,7 +289,8 @@ Task<Result<proto::WritePiece::Response>> PieceService::write_piece(proto::Write
   auto response = co_await owner.call([write = std::move(write), origin](DriveThread& thread) mutable {
     return write_to_drive(thread, std::move(write), origin);
   });
-  if (response.is_ok()) report_network_load(cluster_.get_endpoint(), origin.traffic_class, *response);
+  if (response.is_ok())
+    *response->mutable_link() = serialize_link_load(cluster_.get_endpoint().measure_link_load(origin.traffic_class));
   co_return response;
 }
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "proto/rpc.pb.h"
+#include "runtime/flow/link_meter.h"
 #include "simulation/simulator.h"
 #include "support/echo_method.h"
 
@@ -233,21 +234,49 @@ TEST_F(RpcTest, CancelledRequestsLeaveTheAdmissionQueue) {
 
 TEST_F(RpcTest, ThrottleLimitsPieceTrafficButNotControlTraffic) {
   start_server(10 * kMiB);
-  for (int index = 0; index < 160; ++index) spawn_call("piece", {1min, TrafficClass::kClientWrite}, 128 * kKiB);
+  // No pacer delays this class.
+  for (int index = 0; index < 160; ++index) spawn_call("piece", {1min, TrafficClass::kClientRead}, 128 * kKiB);
   simulator_.run_for(1s);
-  EXPECT_GT(server_->endpoint.estimate_queue_delay(TrafficClass::kClientWrite), 500ms);
   EXPECT_TRUE(run_call("control", {.timeout = 5ms}, kMiB).is_ok());
   EXPECT_NEAR(to_seconds(wait_for_calls()), 1, 0.05);
-  EXPECT_EQ(server_->endpoint.get_received_payload_bytes(TrafficClass::kClientWrite), 20 * kMiB);
-  EXPECT_EQ(server_->endpoint.get_sent_payload_bytes(TrafficClass::kClientWrite), 20 * kMiB);
+  EXPECT_EQ(server_->endpoint.get_received_payload_bytes(TrafficClass::kClientRead), 20 * kMiB);
+  EXPECT_EQ(server_->endpoint.get_sent_payload_bytes(TrafficClass::kClientRead), 20 * kMiB);
   EXPECT_EQ(client_->endpoint.get_sent_payload_bytes(TrafficClass::kControl), kMiB);
 }
 
-TEST_F(RpcTest, CallThatTimesOutInTheThrottleIsNotSent) {
+TEST_F(RpcTest, LinkLoadShowsTheRateAndTheBacklogOfAThrottleAndOfALinkAlike) {
+  for (const bool is_throttled : {true, false}) {
+    start_server(is_throttled ? 10 * kMiB : 0);
+    simulator_.set_link_capacity("server", {is_throttled ? 0 : 10 * kMiB});
+    simulator_.run_for(1s);
+    const auto measure_inbound_load = [&] {
+      ResourceLoad load;
+      server_process_.run_function(
+          [&] { load = server_->endpoint.measure_link_load(TrafficClass::kClientWrite).inbound; });
+      return load;
+    };
+    for (int index = 0; index < 240; ++index) spawn_call("piece", {1min, TrafficClass::kClientWrite}, 128 * kKiB);
+    simulator_.run_for(1s);
+    Duration max_delay{};
+    for (int count = 0; count < 10; ++count) {
+      simulator_.run_for(1ms);
+      max_delay = std::max(max_delay, measure_inbound_load().queue_delay);
+    }
+    EXPECT_NEAR(measure_inbound_load().bandwidth, 10 * kMiB, 2 * kMiB) << is_throttled;
+    EXPECT_NEAR(to_seconds(max_delay), 2, 0.6) << is_throttled;
+    wait_for_calls();
+    simulator_.run_for(1s);
+    EXPECT_EQ(measure_inbound_load().queue_delay, 0s);
+  }
+}
+
+TEST_F(RpcTest, CallThatTimesOutBehindAThrottledCallIsNotSent) {
   client_.emplace(client_process_, Role::kClient, kMiB);
+  spawn_call("first", {1min, TrafficClass::kClientWrite}, 2 * kMiB);
   EXPECT_EQ(run_call("slow", {1s, TrafficClass::kClientWrite}, 2 * kMiB).get_code(), ErrorCode::kTimeout);
+  wait_for_calls();
   EXPECT_TRUE(run_call("fast", {1s, TrafficClass::kClientWrite}, 4 * kKiB).is_ok());
-  EXPECT_THAT(started_, ElementsAre("fast"));
+  EXPECT_THAT(started_, ElementsAre("first", "fast"));
 }
 
 TEST_F(RpcTest, RandomFaultsNeverDuplicateOrMismatchACall) {
