@@ -11,6 +11,9 @@ void adopt_lease(OpenFile& file, const proto::LeaseOrder& order, const proto::At
 Task<Status> wait_until_writable(OpenFile& file, Range range, LeasePurpose purpose = LeasePurpose::kWriting);
 // Like wait_until_writable(), for all that a read of `range` depends on. Returns the leased range.
 Task<Result<Range>> lease_for_read(OpenFile& file, Range range, LeasePurpose purpose = LeasePurpose::kReading);
+// Leases the whole file for a LeasePin. A page fault gets no grant during the pin, so this asks for a mapping lease if
+// a handle can dirty pages.
+Task<Status> lease_for_pin(OpenFile& file);
 // If the file is locked, starts to drop the writable pages whose lease was not granted for a mapping.
 void invalidate_pages_without_mapping_lease(OpenFile& file);
 

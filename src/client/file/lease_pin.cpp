@@ -12,8 +12,7 @@ constexpr Duration kDeadlockCheckInterval = 2s;
 Task<Status> LeasePin::acquire() {
   while (!recall_lock_) {
     co_await file_->recall_mutex.acquire();  // The recalls that have waited for an earlier pin go first.
-    // A volume at its byte limit grants a lease for reading, too.
-    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(*file_, kWholeFile, LeasePurpose::kReading));
+    DCFS_CO_RETURN_IF_ERROR(co_await lease_for_pin(*file_));
     recall_lock_ = file_->recall_mutex.try_acquire();
   }
   expiry_count_ = file_->session.get_expiry_count();

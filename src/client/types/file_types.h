@@ -19,6 +19,9 @@ class RangeLock;
 
 using FileHandle = uint64_t;
 
+// The lock owner of a write for which the kernel names none.
+inline constexpr uint64_t kUnknownLockOwner = 0;
+
 // Whose lock one is, for Caller::holds_lock.
 struct LockHolder {
   InodeId inode = 0;

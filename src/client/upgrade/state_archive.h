@@ -16,7 +16,7 @@ namespace dcfs::client {
 // The format of the state that a mount passes to its next program (docs/design/mount.md). A record is a field count
 // and that many fields, and a reader keeps the default of each field that it does not get. So fields may only be
 // appended. Increment this version in each release that does so: a program refuses a later version than its own.
-inline constexpr uint64_t kStateVersion = 2;
+inline constexpr uint64_t kStateVersion = 3;
 
 // Saves or loads objects, so that one list of fields serves both directions. `Serializer` derives from it, and has an
 // overload of transfer_record() for each type that is not handled here.

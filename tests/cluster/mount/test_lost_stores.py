@@ -9,9 +9,11 @@ import sys
 import time
 
 import pytest
-from harness import Cluster, kill_processes, run_command, wait_until
-from system_calls import expect_errno, open_descriptor, requires_root, sync_file_system
-from test_mount_restart import crash_and_restart, list_process_ids
+from harness import Cluster, kill_processes, pause_process, run_command, wait_until
+from system_calls import LIBC, expect_errno, open_descriptor, requires_root, sync_file_system
+from test_lock_loss import get_errno
+from test_mappings import is_loadable
+from test_mount_restart import crash_and_restart, list_process_ids, read_mount_log
 from test_mount_upgrade import is_locked, upgrade_mount
 
 pytestmark = requires_root
@@ -109,7 +111,8 @@ def commit_with_dirty_index(writer, mount):
 
 
 def read_index_during_pause(cluster, paused_mount, mount):
-    with cluster.pause_mount(paused_mount):
+    # If the open preceded the pause, its descriptor would fail with the other locks of its mount.
+    with pause_process(cluster.mount_processes[paused_mount].pid):
         (mount / "database-shm").read_bytes()
 
 

@@ -1,12 +1,16 @@
-"""Stores to a locked file are committed after the writes to the other files that its process has locked."""
+"""Stores to a locked file are kept while their mount commits its writes to other files."""
 
 import contextlib
+import errno
 import fcntl
+import itertools
 import os
+import signal
+from pathlib import Path
 
 from harness import MIB, run_command
 from networked_cluster import NetworkedCluster, configure_network, enter_namespace
-from system_calls import BLOCK_SIZE, open_descriptor, requires_root
+from system_calls import BLOCK_SIZE, expect_errno, open_descriptor, requires_root
 from test_mappings import map_file
 
 pytestmark = requires_root
@@ -41,3 +45,37 @@ def test_a_store_that_waits_for_a_slow_link_is_kept(prepare_cluster):
     with store_beside_locked_log(mount / "index", mount / "log") as log:
         os.write(log, os.urandom(16 * MIB))
         assert (other_mount / "index").read_bytes()[:1] == b"s"
+
+
+def test_a_store_outlasts_an_outage_of_the_shard_of_another_locked_file(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=2")
+    mount, other_mount = cluster.mount(), cluster.mount()
+    cluster.wait_until_healthy()
+    *other_groups, second_shard = (
+        {server["id"] for server in cluster.get_servers() if any(Path(server["directory"]).rglob(f"{group}-*"))}
+        for group in range(3)
+    )
+    paused_ids = next(
+        server_ids
+        for server_ids in itertools.combinations(second_shard, 3)
+        if all(len(voters - set(server_ids)) >= 3 for voters in other_groups)
+    )
+    directories = [mount / str(index) for index in range(40)]
+    for directory in directories:
+        directory.mkdir()
+    (mount / "index").touch()
+    # The low bits of an inode's number name its shard.
+    directory = next(path for path in directories if (path.stat().st_ino - (mount / "index").stat().st_ino) % 16)
+    # The log's write cannot be committed before the stores, so the lock ends, and the close reports that.
+    with expect_errno(errno.EIO), store_beside_locked_log(mount / "index", directory / "log") as log:
+        os.write(log, b"x")
+        for server_id in paused_ids:
+            cluster.signal_server(server_id, signal.SIGSTOP)
+        try:
+            os.write(log, b"x")
+            index = (other_mount / "index").read_bytes()
+        finally:
+            for server_id in paused_ids:
+                cluster.signal_server(server_id, signal.SIGCONT)
+    assert index[:1] == b"s" and (other_mount / directory.name / "log").read_bytes() == b"xx"

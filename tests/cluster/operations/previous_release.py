@@ -15,6 +15,7 @@ from system_calls import FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, allocate_ran
 from test_mappings import repeat_for
 from test_mount_restart import crash_and_restart
 from test_mount_upgrade import upgrade_mount
+from test_release_order import check_locks_after_lost_write
 from test_upgrade import get_upgrade_status, make_restart_command
 from training_job import check_checkpoint, run_training_job, write_checkpoint
 
@@ -221,3 +222,7 @@ def test_a_removed_inode_keeps_its_attributes_after_an_upgrade_and_a_crash_of_it
         time.sleep(4)
         actual = os.fstat(descriptor)
     assert (actual.st_size, actual.st_mtime_ns) == (expected.st_size, expected.st_mtime_ns)
+
+
+def test_a_lost_write_ends_the_locks_on_a_file_that_was_mapped_before_the_upgrade(cluster):
+    check_locks_after_lost_write(cluster, mount_previous_release(cluster), cluster.mount(), upgrade_mount)

@@ -77,6 +77,25 @@ def kill_processes(pids):
         os.close(descriptor)
 
 
+@contextlib.contextmanager
+def pause_process(process_id):
+    """SIGSTOP takes effect only once a thread runs. Another one can stay in the kernel, so this waits for the first."""
+
+    def is_stopping():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            paths = Path(f"/proc/{process_id}/task").glob("*/stat")
+            states = {path.read_text().rpartition(")")[2].split()[0] for path in paths}
+            return not states or not states.isdisjoint("TtZ")
+
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        wait_until(is_stopping)
+        yield
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(process_id, signal.SIGCONT)
+
+
 @functools.cache
 def list_sparse_drive_flags():
     """Releases before 0.5.0 have no such flag, and always create sparse drive files."""

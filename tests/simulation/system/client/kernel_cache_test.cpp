@@ -284,6 +284,56 @@ TEST_F(LostStoreTest, AnEvictionEndsAllLocksOnTheFile) {
   EXPECT_FALSE(set_lock(idle_mount_, proto::FileLock::SHARED).is_ok());
 }
 
+TEST_F(LostStoreTest, APageThatIsLoadedDuringAPunchHidesNoStore) {
+  EXPECT_TRUE(set_lock(storing_mount_, proto::FileLock::SHARED).is_ok());
+  proto::SetAttributes::Request request;
+  request.set_inode_id(inode_);
+  *request.mutable_punch_hole() = Range{kBlockSize, 2 * kBlockSize}.to_proto();
+  storing_mount_.run([&](FileSystem& files) -> Task<> {
+    const auto pin = co_await files.punch_hole(request, {});
+    EXPECT_TRUE(pin.is_ok());
+    co_await storing_mount_.access_byte(0, 1);
+  });
+  set_isolated(true);
+  EXPECT_FALSE(revoke_write_lease());
+}
+
+// The storing mount also has a buffered write to a log without a lock, which its store describes.
+class ReleaseOrderTest : public LostStoreTest {
+ protected:
+  ReleaseOrderTest() {
+    store_under_lock();
+    EXPECT_TRUE(storing_mount_.write(log_.handle, 0, "l").is_ok());
+  }
+
+  // Cuts the storing mount off, so that its buffered writes are lost.
+  std::string read_committed_log() {
+    set_isolated(true);
+    return writer_.read(writer_.open(log_.attributes.inode_id(), kReadOnly), 0, 1);
+  }
+
+  const CreatedFile log_ = storing_mount_.create("log");
+};
+
+TEST_F(ReleaseOrderTest, TheLogIsCommittedBeforeAnotherClientGetsTheStores) {
+  EXPECT_EQ(writer_.read(file_.handle, 0, 1), "x");
+  EXPECT_EQ(read_committed_log(), "l");
+}
+
+TEST_F(ReleaseOrderTest, TheLogIsCommittedBeforeTheLastLockEnds) {
+  storing_mount_.run([&](FileSystem& files) { return files.write_back_pages(inode_); });
+  EXPECT_TRUE(set_lock(storing_mount_, proto::FileLock::UNLOCKED).is_ok());
+  EXPECT_EQ(read_committed_log(), "l");
+}
+
+TEST_F(ReleaseOrderTest, TheLossOfTheLogEndsAllLocksOnTheMappedFile) {
+  EXPECT_EQ(read_committed_log(), "");
+  set_isolated(false);
+  simulator_.run_for(10s);
+  EXPECT_FALSE(set_lock(idle_mount_, proto::FileLock::SHARED).is_ok());
+  EXPECT_FALSE(set_lock(storing_mount_, proto::FileLock::SHARED).is_ok());
+}
+
 TEST_F(LostStoreTest, WritesToAnotherLockedFileDelayNoInvalidationBeforeTheExpiry) {
   const CreatedFile large = writer_.create("large");
   ASSERT_TRUE(writer_.write(large.handle, 3 * kGiB, "x").is_ok());
