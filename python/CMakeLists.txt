@@ -6,7 +6,7 @@ if(NOT PYTHON_FOUND OR NOT PYBIND11_INCLUDE_DIRECTORY)
 endif()
 
 set(package_directory ${CMAKE_CURRENT_BINARY_DIR}/dcfs)
-add_library(dcfs_python MODULE native.cpp native_file.cpp)
+add_library(dcfs_python MODULE native.cpp native_file.cpp termination_handler.cpp)
 target_include_directories(dcfs_python PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(dcfs_python PRIVATE libdcfs PkgConfig::PYTHON)
 set_target_properties(dcfs_python PROPERTIES OUTPUT_NAME _native PREFIX "" CXX_VISIBILITY_PRESET hidden

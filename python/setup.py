@@ -38,7 +38,7 @@ setup(
     ext_modules=[
         Extension(
             "dcfs._native",
-            [str(SOURCE_DIRECTORY / name) for name in ("native.cpp", "native_file.cpp")],
+            [str(SOURCE_DIRECTORY / name) for name in ("native.cpp", "native_file.cpp", "termination_handler.cpp")],
             include_dirs=[str(REPOSITORY / "include"), str(REPOSITORY / "src"), pybind11.get_include()],
             extra_compile_args=["-std=c++20", "-fvisibility=hidden", "-g0"],
             extra_link_args=[str(LIBRARY), "-Wl,-rpath,$ORIGIN"],

@@ -570,3 +570,72 @@ if __name__ == "__main__":
     contents = {name: read_file(client, f"/{name}") for name in client.listdir("/")}
     assert list(contents.values()) == [b"header, footer"] * 6, str(contents)
     assert result.stderr == ""
+
+
+def test_a_worker_reports_its_buffered_write_to_an_inherited_file(cluster):
+    source = """
+import dcfs, multiprocessing
+log = dcfs.Client().open("/log", "a")
+worker = multiprocessing.get_context("fork").Process(target=lambda: log.write("record"))
+worker.start()
+worker.join()
+"""
+    result = run_python(cluster, source)
+    assert "ValueError: I/O operation on closed file" in result.stderr
+
+
+def test_flush_commits_the_own_buffer_of_a_worker_that_is_terminated(cluster):
+    source = """
+import dcfs, io, multiprocessing, os, signal, time
+
+def run_worker():
+    log = io.TextIOWrapper(io.BufferedWriter(dcfs.Client().open_raw("/log", os.O_WRONLY | os.O_CREAT, 0o600)))
+    print("record", end="", file=log, flush=True)
+    signal.raise_signal(signal.SIGTERM)
+    time.sleep(60)
+
+worker = multiprocessing.get_context("fork").Process(target=run_worker)
+worker.start()
+worker.join()
+assert worker.exitcode == -signal.SIGTERM
+"""
+    run_python(cluster, source)
+    contents = (cluster.mount() / "log").read_bytes()
+    assert contents == b"record"
+
+
+TERMINATED_WORKER_PROGRAM = """
+import dcfs, multiprocessing, os, signal, sys, time
+
+def write_record(path):
+    file = dcfs.Client().open_raw(path, os.O_WRONLY | os.O_CREAT, 0o600)
+    file.write(b"record")
+    return file
+
+def run_worker(case):
+    if case == "own_handler":
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(7))
+    files = [write_record("/first")]
+    if case == "restored_default":
+        signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, signal.SIG_IGN))
+    if case == "forked_child":
+        if (child_id := os.fork()) == 0:
+            signal.raise_signal(signal.SIGTERM)
+            os._exit(0)
+        assert os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]) == -signal.SIGTERM
+    files.append(write_record("/second"))
+    signal.raise_signal(signal.SIGTERM)
+    time.sleep(60)
+
+worker = multiprocessing.get_context("fork").Process(target=run_worker, args=[CASE])
+worker.start()
+worker.join()
+print(worker.exitcode)
+"""
+
+
+@pytest.mark.parametrize("case", ["own_handler", "restored_default", "forked_child"])
+def test_sigterm_keeps_its_effect_in_a_worker_that_has_written(cluster, case):
+    result = run_python(cluster, f"CASE = {case!r}" + TERMINATED_WORKER_PROGRAM)
+    assert int(result.stdout) == (7 if case == "own_handler" else -signal.SIGTERM)
+    assert [path.read_bytes() for path in cluster.mount().iterdir()] == [b"record"] * 2
