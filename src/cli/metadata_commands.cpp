@@ -112,8 +112,9 @@ void add_metadata_commands(CLI::App& app) {
                       "Only check the sources, and print the plan and what may be lost");
     command->add_flag("--discard-lost-shards", arguments->recovery.discards_lost_shards,
                       "Create a shard empty if it has neither a replica nor a backup, which loses its files");
-    command->add_flag("--force", arguments->recovery.is_forced,
-                      "Proceed although most failure domains are silent: they must not run behind a partition");
+    command->add_flag(
+        "--force", arguments->recovery.is_forced,
+        "Proceed although half or most of the failure domains are silent: they must not run behind a partition");
   }
 }
 

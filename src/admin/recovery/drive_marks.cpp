@@ -1,29 +1,50 @@
 #include "admin/recovery/drive_marks.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "cluster/recovery/lineage.h"
+#include "cluster/recovery/witness_set.h"
 #include "common/timeouts.h"
 
 namespace dcfs::recovery {
 namespace {
 
-// The servers that are up take the entries of `variants` in turn.
-Task<Status> store_marks(ClusterClient& cluster, std::vector<proto::RestoreMarks> variants) {
+// The servers that are up take the entries of `variants` in turn. Returns those that have stored theirs, or an error if
+// none has.
+Task<Result<std::set<ServerId>>> store_marks(ClusterClient& cluster, std::vector<proto::RestoreMarks> variants) {
+  const std::set<ServerId> server_ids = list_up_server_ids(cluster.get_map());
   std::vector<Task<Result<proto::StoreFloors::Response>>> calls;
-  for (const auto& [id, server] : cluster.get_map().get_servers().get_records()) {
-    if (server.state() != proto::UP) continue;
+  for (const ServerId id : server_ids) {
     proto::StoreFloors::Request request;
     *request.mutable_restore_marks() = variants[calls.size() % variants.size()];
-    calls.push_back(cluster.get_endpoint().call<proto::StoreFloors>(server.data_address(), std::move(request),
-                                                                    {timeouts::kPeerCallTimeout}));
+    calls.push_back(cluster.get_endpoint().call<proto::StoreFloors>(
+        cluster.get_map().get_servers().find(id)->data_address(), std::move(request), {timeouts::kPeerCallTimeout}));
   }
+  const auto responses = co_await when_all(std::move(calls));
   Status failure(ErrorCode::kUnavailable, "no server is up");
-  for (const auto& response : co_await when_all(std::move(calls))) {
-    if (response.is_ok()) co_return Status();
-    failure = response.get_status();
+  std::set<ServerId> marked_ids;
+  for (auto response = responses.begin(); const ServerId id : server_ids) {
+    if (response->is_ok()) {
+      marked_ids.insert(id);
+    } else {
+      failure = response->get_status();
+    }
+    ++response;
   }
-  co_return failure;
+  if (marked_ids.empty()) co_return failure;
+  co_return marked_ids;
+}
+
+// A recovery surveys a member of every quorum, or else suspends all credentials.
+Task<Status> store_marks_on_quorum(ClusterClient& cluster, proto::RestoreMarks marks) {
+  DCFS_CO_ASSIGN_OR_RETURN(const std::set<ServerId> marked_ids, co_await store_marks(cluster, {std::move(marks)}));
+  const proto::WitnessSet& set = get_witness_set(cluster.get_map());
+  if (set.witnesses().empty() || is_quorum(set, marked_ids)) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the drives of servers {} have not recorded it, and the others are no quorum of witnesses",
+                       fmt::join(list_other_witness_ids(set, marked_ids), ", "));
 }
 
 }  // namespace
@@ -31,13 +52,13 @@ Task<Status> store_marks(ClusterClient& cluster, std::vector<proto::RestoreMarks
 Task<Status> mark_credentials(ClusterClient& cluster, uint64_t map_epoch) {
   if (!co_await cluster.wait_for_epoch(map_epoch, get_time() + timeouts::kLongCallTimeout))
     co_return make_error(ErrorCode::kUnavailable, "no server has map epoch {}", map_epoch);
-  co_return co_await store_marks(cluster, {make_credential_marks(cluster.get_map())});
+  co_return co_await store_marks_on_quorum(cluster, make_credential_marks(cluster.get_map()));
 }
 
 Task<Status> mark_eviction(ClusterClient& cluster, uint64_t client_id) {
   proto::RestoreMarks marks = make_restore_marks(cluster.get_map());
   marks.add_evicted_client_ids(client_id);
-  return store_marks(cluster, {std::move(marks)});
+  return store_marks_on_quorum(cluster, std::move(marks));
 }
 
 Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> exports, uint64_t map_epoch) {
@@ -53,7 +74,7 @@ Task<Status> mark_backup(ClusterClient& cluster, std::span<const RemoteExport> e
     variants.back().mutable_backup()->add_indexes(source.position.index());
   }
   if (variants.empty()) co_return Status();
-  co_return co_await store_marks(cluster, std::move(variants));
+  co_return (co_await store_marks(cluster, std::move(variants))).get_status();
 }
 
 SurveyedMarks collect_marks(const DriveSurveys& drives, const ClusterMap& map) {

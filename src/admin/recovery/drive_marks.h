@@ -7,7 +7,8 @@
 // Writes and reads the RestoreMarks of a whole cluster's data drives.
 namespace dcfs::recovery {
 
-// Each returns once the drives of the servers that answer have stored the marks, or an error if none answers.
+// Each returns once the drives of the servers that answer have stored the marks, or an error if none answers. The first
+// two also fail unless those servers are a quorum of witnesses.
 // The first stores the credentials as of `map_epoch`, which the servers would otherwise do up to a second later.
 Task<Status> mark_credentials(ClusterClient& cluster, uint64_t map_epoch);
 Task<Status> mark_eviction(ClusterClient& cluster, uint64_t client_id);

@@ -128,18 +128,6 @@ bool has_deletion_quorum_up(const ClusterMap& map) {
   return set.witnesses().empty() || is_deletion_quorum(map, set, list_up_server_ids(map));
 }
 
-// The change still needs a quorum of the current list, which every other recovery has to meet.
-bool exclude_lost_witnesses(const ClusterMap& map, proto::WitnessSet& set, const std::set<ServerId>& servers) {
-  if (is_tolerated_loss(map, get_latest_list(set), servers)) return false;
-  Witnesses remaining;
-  for (const Witness& witness : get_latest_list(set)) {
-    if (servers.contains(witness.server_id())) *remaining.Add() = witness;
-  }
-  if (remaining.empty()) return false;
-  *set.mutable_next_witnesses() = std::move(remaining);
-  return true;
-}
-
 bool intersects_every_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers) {
   const std::set<ServerId> others = list_other_witness_ids(set, servers);
   return !has_most_domains(set.witnesses(), others) && !has_most_domains(set.next_witnesses(), others);

@@ -25,9 +25,6 @@ bool is_deletion_quorum(const ClusterMap& map, const proto::WitnessSet& set, con
 bool may_shrink_deletion_quorum(const ClusterSettings& current, const ClusterSettings& next);
 // True if `map` has no witnesses, or if those that it shows as up are such a quorum.
 bool has_deletion_quorum_up(const ClusterMap& map);
-// For a recovery that has reached only `servers`: starts a change to a list without the others, if they would suspend
-// deletions. Returns false if it has left `set` unchanged.
-bool exclude_lost_witnesses(const ClusterMap& map, proto::WitnessSet& set, const std::set<ServerId>& servers);
 // True if every quorum of either list of `set` has one of `servers`.
 bool intersects_every_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers);
 

@@ -39,14 +39,6 @@ Task<> WitnessPoller::remove_witness(ServerId id) {
   }
 }
 
-Task<> WitnessPoller::exclude_silent_witnesses() {
-  while (true) {
-    proto::WitnessSet set = get_set();
-    if (!exclude_lost_witnesses(state_.get_map(), set, list_up_server_ids(state_.get_map()))) co_return;
-    co_await commit_set(std::move(set));
-  }
-}
-
 Task<> WitnessPoller::lift_fence(uint64_t first_term) {
   while (get_set().lifted_first_term() < first_term) {
     proto::WitnessSet set = get_set();

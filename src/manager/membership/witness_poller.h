@@ -36,8 +36,6 @@ class WitnessPoller {
   Task<Result<proto::ConfirmDeletions::Response>> confirm_deletions(TimePoint deadline);
   // For a server of which the operator has stated that it never runs again.
   Task<> remove_witness(ServerId id);
-  // For the operator's recovery of a shard, after which its lost servers must not suspend deletions.
-  Task<> exclude_silent_witnesses();
   Task<> lift_fence(uint64_t first_term);
   // Returns why no deletion is confirmed and what to do, or an empty string.
   std::string describe_suspension() const;

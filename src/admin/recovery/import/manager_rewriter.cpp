@@ -82,7 +82,8 @@ class ManagerRewriter {
     const SurveyedMarks surveyed = collect_marks(sources_.drives, sources_.map);
     const proto::RestoreMarks& marks = surveyed.credentials;
     auto records = sources_.map.get_credentials().get_records();
-    const bool suspends_shared_client = surveyed.are_drives_blank && level.has_feature(features::kTeamCredentials);
+    const bool suspends_shared_client =
+        (surveyed.are_drives_blank || sources_.may_lack_marks) && level.has_feature(features::kTeamCredentials);
     if (marks.is_shared_client_revoked() || suspends_shared_client) records[0].set_name(std::string(kSharedClientName));
     for (auto& [id, record] : records) {
       const bool is_valid = record.state() != proto::CredentialRecord::REVOKED;

@@ -11,8 +11,9 @@ struct ManagerSources {
   const ClusterMap& map;               // That of `state`, or a newer one that a server still had.
   std::vector<proto::ServerRecord> reachable_servers;
   const DriveSurveys& drives;
-  Lineage lineage;       // Of the new generation.
-  bool is_copy = false;  // It then gets no address of the other servers.
+  Lineage lineage;              // Of the new generation.
+  bool is_copy = false;         // It then gets no address of the other servers.
+  bool may_lack_marks = false;  // The servers that did not answer can have the only marks of a revocation.
 };
 
 struct RewrittenManager {

@@ -3,7 +3,6 @@
 #include <gtest/gtest-spi.h>
 
 #include "admin/bootstrap.h"
-#include "admin/credential_calls.h"
 #include "admin/service_modes.h"
 #include "simulation/system/support/recovery_fixture.h"
 
@@ -300,10 +299,7 @@ TEST(WideGroupSurveyTest, EndsForTheFilesOfAGroupThatIsWiderThanTheKnownFailureD
   fixture.start_servers(old_ids);
   fixture.run_for(1min);
   // The restore has suspended it, because no drive could show a revocation.
-  proto::UpdateCredential::Request extension;
-  extension.set_name("shared-client");
-  SimulatedClient& administrator = cluster.get_administrator();
-  ASSERT_TRUE(cluster.run(administrator, [&] { return update_credential(*administrator.cluster, extension); }).is_ok());
+  fixture.extend_shared_client();
   const auto status = fixture.get_status();
   ASSERT_EQ(status.servers_size(), 9);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.servers(8).drives(0).awaits_survey()), "awaits_survey");

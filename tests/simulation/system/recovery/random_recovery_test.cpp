@@ -106,7 +106,8 @@ class RandomRecoveryTest : public testing::TestWithParam<uint64_t> {
     // A drained server is no witness, so half of the servers can be a quorum. One of them then starts without its
     // replicas, because --force would exclude the partition that follows.
     if (status.get_message().find("cannot be fenced") != std::string::npos) {
-      ASSERT_GT(2 * list_stopped_servers().size(), kInitialServerCount - drain_count);
+      const bool is_tie = status.get_message().find("half of the failure domains") != std::string::npos;
+      ASSERT_GE(2 * list_stopped_servers().size(), kInitialServerCount - drain_count + (is_tie ? 0 : 1));
       fixture.erase_stores({list_stopped_servers().back()}, "");
       status = recover_on(client);
     }

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/credential_calls.h"
 #include "admin/recovery/backup/backup.h"
+#include "admin/service_modes.h"
 #include "cluster/recovery/generation.h"
 
 namespace dcfs {
@@ -169,6 +171,27 @@ Status RecoveryFixture::run_recovery(const recovery::RecoveryOptions& options) {
   Status status = cluster.run(client, [&] { return recovery::recover_metadata(*client.cluster, options); });
   cluster.crash_client(client);
   return status;
+}
+
+void RecoveryFixture::extend_shared_client() {
+  proto::UpdateCredential::Request request;
+  request.set_name("shared-client");
+  SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+  EXPECT_EQ(cluster.run(client, [&] { return update_credential(*client.cluster, request); }).get_message(), "");
+  cluster.crash_client(client);
+}
+
+void RecoveryFixture::remove_destroyed_servers(const std::vector<ServerId>& servers) {
+  SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+  for (const ServerId id : servers) ASSERT_TRUE(cluster.wait_for_server_state(id, proto::OUT, 15min));
+  run_for(30s);  // The Raft groups replace their replicas.
+  for (const ServerId id : servers) {
+    const auto remove_server = [&] {
+      return set_service_mode(*client.cluster, {id}, proto::REMOVED, /*is_forced=*/true);
+    };
+    EXPECT_EQ(cluster.run(client, remove_server).get_message(), "");
+  }
+  cluster.crash_client(client);
 }
 
 SimulatedClient& RecoveryFixture::start_recovery(std::optional<Status>& status) {

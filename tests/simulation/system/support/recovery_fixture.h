@@ -54,6 +54,10 @@ class RecoveryFixture {
   // What the recovery reports goes to `output`.
   recovery::RecoveryOptions make_options(bool uses_backup);
   recovery::RecoveryOptions make_options(bool uses_backup, const std::vector<ServerId>& listed_servers);
+  // For a recovery that has suspended client.pem.
+  void extend_shared_client();
+  // Runs `remove --force` for each server, once it is out.
+  void remove_destroyed_servers(const std::vector<ServerId>& servers);
   CheckReport run_fsck();
   // Requires full redundancy, a clean fsck, one generation of each Raft group, and the tree `expected`.
   void expect_whole_cluster();
