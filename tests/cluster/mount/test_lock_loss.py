@@ -15,6 +15,7 @@ import time
 import pytest
 from harness import run_command, wait_until
 from system_calls import requires_root
+from test_mount_restart import read_mount_log
 
 
 def get_errno(function, *arguments):
@@ -314,6 +315,25 @@ def test_a_process_that_has_lost_a_lock_changes_no_page_that_it_loads_through_a_
     assert (mount / "mapped").read_bytes() == b"old"
 
 
+def test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has_loaded(cluster, mounts):
+    paused_mount, mount = mounts
+    for name in ("lock", "mapped"):
+        (mount / name).write_bytes(b"old")
+    script = "import mmap, sys; file = open(sys.argv[1], 'r+b'); mmap.mmap(file.fileno(), 0)[0]"
+    with (
+        open(paused_mount / "lock", "rb") as lock_file,
+        open(paused_mount / "mapped", "r+b") as file,
+        mmap.mmap(file.fileno(), 0) as mapping,
+        open("/dev/zero", "rb", buffering=0) as zeros,
+    ):
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"), contextlib.suppress(OSError):
+            run_command(sys.executable, "-c", script, paused_mount / "mapped", check=False)
+            zeros.readinto(mapping)  # A page fault that fails gives EFAULT here, not SIGBUS.
+            mapping.flush()
+    assert (mount / "mapped").read_bytes() == b"old"
+
+
 JOB_SCRIPT = """
 import mmap, sqlite3, sys
 
@@ -334,8 +354,8 @@ sys.stdin.read()
 """
 
 
-def test_sqlite_keeps_its_commits_beside_the_idle_holder_of_a_lost_lock(cluster, mounts):
-    """The holder has the WAL index mapped. If the stores of the writers were discarded, they would overwrite frames."""
+def test_sqlite_commits_only_once_the_idle_holder_of_a_lost_lock_has_ended(cluster, mounts):
+    """The holder has the WAL index mapped, and could store to the pages that the writers load."""
     paused_mount, mount = mounts
     with contextlib.ExitStack() as stack:
 
@@ -350,11 +370,15 @@ def test_sqlite_keeps_its_commits_beside_the_idle_holder_of_a_lost_lock(cluster,
         with cluster.pause_mount(paused_mount):
             time.sleep(4)
             assert reader.execute("SELECT id FROM entries").fetchall() == []
+        for _ in range(2):
+            assert start_script(WRITER_SCRIPT, "9").stdout.readline() == b""
+            job.stdin.write(b"\n")
+            job.stdout.readline()
+        assert f"process {job.pid} has lost a lock" in read_mount_log(paused_mount)
+        job.kill()
+        job.wait()
         for entry_id in range(3):
             assert start_script(WRITER_SCRIPT, str(entry_id)).stdout.readline() == b"committed\n"
-            if entry_id == 1:
-                job.stdin.write(b"\n")
-                job.stdout.readline()
             time.sleep(1.2)
         assert reader.execute("SELECT id FROM entries ORDER BY id").fetchall() == [(0,), (1,), (2,)]
 

@@ -3,13 +3,15 @@
 import contextlib
 import errno
 import fcntl
+import mmap
 import os
+import signal
 import subprocess
 import sys
 import time
 
 import pytest
-from harness import Cluster, kill_processes, pause_process, run_command, wait_until
+from harness import Cluster, kill_processes, run_command, wait_until
 from system_calls import LIBC, expect_errno, open_descriptor, requires_root, sync_file_system
 from test_lock_loss import get_errno
 from test_mappings import is_loadable
@@ -57,6 +59,12 @@ connection.execute("PRAGMA synchronous=FULL")
 for statement in sys.stdin:
     print(connection.execute(statement).fetchall(), flush=True)
 """
+LOAD_SCRIPT = """
+import mmap, os, sys
+
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+print(mapping[:].decode(), flush=True)
+"""
 with_each_program = pytest.mark.parametrize("script", [SQLITE_SCRIPT, COUNTER_SCRIPT], ids=["sqlite", "counter"])
 
 
@@ -76,10 +84,14 @@ def connect(cluster, script):
             stack.callback(process.kill)
 
             def run_request(row=""):
-                process.stdin.write(f"{row}\n".encode())
-                line = process.stdout.readline()
-                return [int(text) for text in line.split()] if line else None
+                with contextlib.suppress(BrokenPipeError):
+                    process.stdin.write(f"{row}\n".encode())
+                if line := process.stdout.readline():
+                    return [int(text) for text in line.split()]
+                process.wait()
+                return None
 
+            run_request.process_id = process.pid
             return run_request
 
         yield start_process
@@ -134,11 +146,15 @@ def test_a_new_connection_on_the_same_mount_has_all_commits(cluster, mounts, con
         crash_and_restart(mount)
     else:
         read_index_during_pause(cluster, mount, other_mount)
-    assert connect(mount)(2) == [0, 1, 2]
-    # The kernel can have written the index back before a crash, and then nothing is lost.
-    rows = writer(3)
-    assert rows is None or (fault == "crash" and rows == [0, 1, 2, 3])
-    assert connect(other_mount)() == (rows or [0, 1, 2])
+    if (rows := connect(mount)(2)) is None:
+        assert f"process {writer.process_id} has lost a lock" in read_mount_log(mount)
+        assert writer(3) is None
+        assert (rows := connect(mount)(2)) == [0, 1, 2]
+    else:
+        # The kernel has written the index back before the crash, so nothing is lost.
+        assert fault == "crash" and rows == [0, 1, 2]
+        assert (rows := writer(3)) == [0, 1, 2, 3]
+    assert connect(other_mount)() == rows
 
 
 @with_each_program
@@ -204,8 +220,14 @@ def test_the_index_does_not_outlast_the_lost_writes_of_a_partial_checkpoint(clus
             (mount / "database-shm").read_bytes()
         with cluster.pause_mount(paused_mount):
             (other_mount / "database").read_bytes()
-        with connect_to_database(mount) as new_connection:
+        # A connection that has lost its lock blocks the new ones on its mount.
+        expected_output = ["[(1,)]\n", ""] if mount == paused_mount else ["[(1,)]\n"]
+        options = {"cwd": mount, "input": "SELECT * FROM first", "check": False}
+        assert run_command(sys.executable, "-c", STATEMENT_SCRIPT, **options).stdout in expected_output
+        with connect_to_database(other_mount) as new_connection:
             assert new_connection("SELECT * FROM first") == "[(1,)]"
+    with connect_to_database(mount) as new_connection:
+        assert new_connection("SELECT * FROM first") == "[(1,)]"
 
 
 def test_lost_writes_without_a_mapping_end_no_lock(cluster, mounts):
@@ -222,3 +244,21 @@ def test_lost_writes_without_a_mapping_end_no_lock(cluster, mounts):
         assert is_locked(other_mount / "file", fcntl.lockf)
         with expect_errno(errno.EIO):
             os.close(writer)
+
+
+def test_a_mapping_whose_stores_were_lost_gets_no_page_through_another_process(cluster, mounts):
+    paused_mount, mount = mounts
+    (mount / "file").write_bytes(b"old")
+    descriptor = os.open(paused_mount / "file", os.O_RDWR)
+    fcntl.lockf(descriptor, fcntl.LOCK_SH)
+    with mmap.mmap(descriptor, 0) as old_mapping:
+        old_mapping[:] = b"new"
+        with cluster.pause_mount(paused_mount):
+            assert (mount / "file").read_bytes() == b"old"
+        assert get_errno(os.fsync, descriptor) == errno.EIO and not is_loadable(old_mapping)
+        arguments = [sys.executable, "-c", LOAD_SCRIPT, paused_mount / "file"]
+        assert run_command(*arguments, check=False).returncode == -signal.SIGBUS
+        assert not is_loadable(old_mapping)
+    LIBC.close(descriptor)
+    assert f"process {os.getpid()} has lost a lock" in read_mount_log(paused_mount)
+    assert run_command(*arguments).stdout == "old\n"
