@@ -262,3 +262,23 @@ def test_a_mapping_whose_stores_were_lost_gets_no_page_through_another_process(c
     LIBC.close(descriptor)
     assert f"process {os.getpid()} has lost a lock" in read_mount_log(paused_mount)
     assert run_command(*arguments).stdout == "old\n"
+
+
+def test_a_dead_mount_with_locked_mappings_delays_reads_once(cluster, mounts):
+    dead_mount, mount = mounts
+    names = ["first", "second", "third", "fourth"]
+    descriptors = []
+    with contextlib.ExitStack() as stack:
+        stack.callback(lambda: list(map(LIBC.close, descriptors)))
+        for name in names:
+            (mount / name).write_bytes(b"data")
+            for path in (mount / name, dead_mount / name):
+                descriptors.append(os.open(path, os.O_RDWR))
+                fcntl.lockf(descriptors[-1], fcntl.LOCK_SH)
+            assert stack.enter_context(mmap.mmap(descriptors[-1], 0))[:] == b"data"
+        reading_mount = cluster.mount()
+        kill_processes([cluster.mount_processes[dead_mount].pid])
+        start_time = time.monotonic()
+        assert all((reading_mount / name).read_bytes() == b"data" for name in names)
+        duration = time.monotonic() - start_time
+    assert duration < 6
