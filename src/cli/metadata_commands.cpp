@@ -96,6 +96,11 @@ void add_metadata_commands(CLI::App& app) {
                                  "Create a copy that replaces the backup's cluster"));
   restore.add_flag("--trust-backup", arguments->recovery.trusts_backup,
                    "Proceed although drives have pieces of another `dcfs init` or copy, or a group was rolled back");
+  restore
+      .add_option("--prefer-backup", arguments->recovery.shards_from_backup,
+                  "Take this lost or recovered shard from the backup, which loses its later changes")
+      ->type_name("SHARD")
+      ->allow_extra_args(false);
   recover.add_flag("--accept-former-member", arguments->recovery.accepts_former_member,
                    "Recover a shard from a replica that has left it or is older than the latest backup");
   for (CLI::App* command : {&backup, &restore}) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "admin/recovery/repair/namespace_repair.h"
 
@@ -20,9 +21,10 @@ struct RecoveryOptions {
   RecoveryTarget target = RecoveryTarget::kSameCluster;  // A copy requires `backup_path`.
   bool trusts_backup = false;                            // Restores although drives have pieces of another lineage.
   bool is_dry_run = false;                               // Only reports the plan.
-  bool discards_lost_shards = false;   // Bootstraps a shard empty if it has neither a replica nor a backup.
-  bool is_forced = false;              // The operator states that the silent servers do not run behind a partition.
-  bool accepts_former_member = false;  // Without a backup, the source may have left its shard or precede a backup.
+  bool discards_lost_shards = false;     // Bootstraps a shard empty if it has neither a replica nor a backup.
+  bool is_forced = false;                // The operator states that the silent servers do not run behind a partition.
+  bool accepts_former_member = false;    // Without a backup, the source may have left its shard or precede a backup.
+  std::set<ShardId> shards_from_backup;  // The backup replaces even newer replicas of these.
   Reporter report;
 };
 

@@ -100,31 +100,64 @@ TEST_F(BackupPinTest, ACompactedFileSurvivesRebuildsAndRepeatedRestores) {
   expect_complete_restore();
 }
 
-// A known issue (L111): the survivor has the first copy, which the second compaction has freed.
-TEST_F(BackupPinTest, AFileThatWasCompactedTwiceIsRestoredBesideALaggingSurvivor) {
-  write_fragmented_file("log");
-  const Tree backup_tree = expected;
-  ASSERT_TRUE(back_up().is_ok());
-  run_for(kCompactionTime);
-  const RaftGroupId raft_group = get_raft_group_of_shard(0);
-  const ServerId lagging_id = list_voters(raft_group).back();
-  crash_servers({lagging_id});
-  const auto handle = writer.open(resolve_path("/log"), kAppending);
-  for (size_t index = 0; index < kAppendCount; ++index) {
-    ASSERT_TRUE(writer.write(handle, (kAppendCount + index) * kAppendSize, make_test_string(kAppendSize, 1)).is_ok());
-    ASSERT_TRUE(writer.sync(handle).is_ok());
+// The survivor has the file's first copy, which the second compaction has freed.
+class LaggingSurvivorTest : public BackupPinTest {
+ protected:
+  void SetUp() override {
+    write_fragmented_file("log");
+    ASSERT_TRUE(back_up().is_ok());
+    run_for(kCompactionTime);
+    const ServerId lagging_id = list_voters(kRaftGroup).back();
+    crash_servers({lagging_id});
+    const auto handle = writer.open(resolve_path("/log"), kAppending);
+    for (size_t index = 0; index < kAppendCount; ++index) {
+      ASSERT_TRUE(writer.write(handle, (kAppendCount + index) * kAppendSize, make_test_string(kAppendSize, 1)).is_ok());
+      ASSERT_TRUE(writer.sync(handle).is_ok());
+    }
+    ASSERT_TRUE(writer.close(handle).is_ok());
+    run_for(kCompactionTime);
+    erase_replicas(kRaftGroup);
+    start_servers({lagging_id});
   }
-  ASSERT_TRUE(writer.close(handle).is_ok());
-  run_for(kCompactionTime);
-  erase_replicas(raft_group);
-  start_servers({lagging_id});
+
+  Status restore_preferring_backup(ShardId shard) {
+    recovery::RecoveryOptions options = make_options(true);
+    options.shards_from_backup = {shard};
+    return run_recovery(options);
+  }
+
+  static constexpr RaftGroupId kRaftGroup = get_raft_group_of_shard(0);
+};
+
+// A known issue (L111).
+TEST_F(LaggingSurvivorTest, AFileThatWasCompactedTwiceIsRestoredBesideALaggingSurvivor) {
   ASSERT_EQ(restore().get_message(), "");
   const bool is_readable = read_tree()["/log"] != kUnreadable;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 
-  erase_replicas(raft_group);
+  erase_replicas(kRaftGroup);
   ASSERT_EQ(restore().get_message(), "");
-  EXPECT_THAT(list_differences(read_tree(), backup_tree), testing::IsEmpty());
+  EXPECT_THAT(list_differences(read_tree(), expected), testing::IsEmpty());
+}
+
+TEST_F(LaggingSurvivorTest, APreferredBackupReplacesTheSurvivor) {
+  ASSERT_EQ(restore_preferring_backup(0).get_message(), "");
+  expect_whole_cluster();
+}
+
+TEST_F(LaggingSurvivorTest, APreferredBackupReplacesTheShardThatWasRecoveredFromTheSurvivor) {
+  ASSERT_EQ(restore().get_message(), "");
+  EXPECT_THAT(output, testing::HasSubstr("--prefer-backup 0"));
+  run_fsck();
+  run_for(kCompactionTime);
+  ASSERT_EQ(read_tree()["/log"], kUnreadable);
+  ASSERT_EQ(restore_preferring_backup(0).get_message(), "");
+  expect_whole_cluster();
+}
+
+TEST_F(LaggingSurvivorTest, APreferredBackupReplacesNoShardThatWasNeverLost) {
+  EXPECT_THAT(restore_preferring_backup(1).get_message(), testing::HasSubstr("was not recovered since this backup"));
+  EXPECT_THAT(restore_preferring_backup(3).get_message(), testing::HasSubstr("has shards 0 to 2"));
 }
 
 class SilentHolderTest : public testing::Test, public RecoveryFixture {
