@@ -11,7 +11,7 @@ import sys
 import time
 
 import pytest
-from harness import Cluster, kill_processes, run_command, wait_until
+from harness import Cluster, kill_processes, pause_process, run_command, wait_until
 from system_calls import LIBC, expect_errno, open_descriptor, requires_root, sync_file_system
 from test_lock_loss import get_errno
 from test_mappings import is_loadable
