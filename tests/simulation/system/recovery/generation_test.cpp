@@ -156,7 +156,9 @@ TEST(GenerationTest, ServersWithoutTheirStoreOfGenerationsDeleteNothingForASuper
   RecoveryFixture fixture(RecoveryFixture::make_deployment_options(1, 22));
   const std::vector<ServerId> lost_servers{0, 1, 2};
   fixture.crash_servers(lost_servers);
-  ASSERT_OK(fixture.recover_quorum());
+  recovery::RecoveryOptions options = fixture.make_options(false);
+  options.is_forced = true;  // Otherwise the lost servers stay witnesses, and no drain ends.
+  ASSERT_OK(fixture.run_recovery(options));
   ASSERT_TRUE(fixture.cluster.wait_until_healthy());
   // Each drain moves slots to drives for which the superseded group table does not list them.
   SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
@@ -193,7 +195,9 @@ TEST(GenerationTest, TheManagerDoesNotPublishTheMembersOfASupersededShard) {
     if (std::ranges::count(lost_servers, id) == 0) lost_servers.push_back(id);
   }
   fixture.crash_servers(lost_servers);
-  ASSERT_OK(fixture.run_recovery(fixture.make_options(true, fixture.list_running_servers())));
+  recovery::RecoveryOptions options = fixture.make_options(true, fixture.list_running_servers());
+  options.is_forced = true;  // The lost servers are half of all, and include the lowest id.
+  ASSERT_OK(fixture.run_recovery(options));
   fixture.run_for(5s);
 
   const std::vector<ServerId> servers = fixture.list_running_servers();
