@@ -96,6 +96,7 @@ Many commit hashes in them are not in this repository: the work between `3edd1cc
 - [A recovery takes options instead of inferring the intent](explicit-recovery.md)
 - [Compaction and metadata backups](backup-pins.md)
 - [Confirming deletions with a quorum that recoveries fence](deletion-witnesses.md)
+- [A recovery infers nothing from silence](silence-in-recoveries.md)
 - [Suspending the replicas that a recovery replaces](replica-suspension.md)
 - [Facts that outlast a restore are kept in the drives' superblocks](restore-marks.md)
 - [A process without a lineage is told from a rehearsal's by its addresses](copy-isolation.md)
@@ -119,6 +120,7 @@ Many commit hashes in them are not in this repository: the work between `3edd1cc
 - [The speed of a mount](mount-speed.md)
 - [The kernel's caches under the leases](kernel-cache.md)
 - [Which limits of a mount are the kernel's](kernel-limits.md)
+- [A lock on a mapped file outlasts no lost write](release-order.md)
 - [Reads through the page cache](cached-reads.md)
 - [Zeros from the page cache beside truncations](padded-pages.md)
 - [The mount option `readonly_mmap`](read-only-mappings.md)
@@ -157,6 +159,7 @@ Many commit hashes in them are not in this repository: the work between `3edd1cc
 
 - [Existing tests that release 0.5.0 changed](changed-tests-of-0.5.0.md)
 - [Existing tests that release 0.5.1 changed](changed-tests-of-0.5.1.md)
+- [Existing tests that the fixes of lost data in release 0.6.0 changed](changed-tests-of-0.6.0-losses.md)
 - [How release 0.5.2 was checked](checks-of-0.5.2.md)
 - [How release 0.5.3 was checked](checks-of-0.5.3.md)
 - [What the fixes of release 0.5.0 cost](cost-of-0.5.0.md)

@@ -1,4 +1,6 @@
-# SQLite and LMDB lost commits after a crash of their mount (L121, narrowed)
+# SQLite and LMDB lost commits after a crash of their mount (L121)
+
+Release 0.6.0 has [replaced the wait below, and fixed L121, L153 and E150](../release-order.md).
 
 - **Found by** a tester (a model), on real processes, shortly before release 0.5.2. Release 0.5.1 has it too.
 - **Symptom.** A job commits rows 0 and 1 in WAL mode with `synchronous=FULL`, and stays connected. Its mount is killed and restarts, or is paused for 4 s while another mount reads the files.

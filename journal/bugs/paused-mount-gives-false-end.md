@@ -14,6 +14,7 @@
 - **A file that is open for writing.** A tester raised every size. An append then starts at 2^62 and failed with `EFBIG`. The mount could recognize that offset, but the kernel would store it as the file position, and compare it with `RLIMIT_FSIZE`.
   No smaller size makes every read send a request. `test_an_asynchronous_read_of_a_writable_file_on_a_paused_mount_sees_an_extension` is an expected failure.
 - **A file with a request in progress.** The kernel would discard the reply to a `GETATTR` that precedes the raise, and `SEEK_END` would return 2^62.
-- **A mount that is cut off** runs, and would lower the size again for its own replies. No fix was built.
+- **A mount that is cut off** has the same limits. Since release 0.6.0 it raises the sizes itself, 100 to 150 ms after a session has expired and so before the shard's revocation at 200 ms. It lowers them once the session is valid (`test_a_read_on_a_cut_off_mount_sees_an_extension`).
+  That extends L76 to outages of a shard. Raising them before the expiry was rejected, because an ordinary failover would then do it.
 - **A mount that is frozen with its supervisor.** A load or such a read runs no code of dcfs. A supervisor outside the mount's cgroup would cover a frozen container, but not a frozen machine or two `SIGSTOP`s.
   It was rejected: the supervisor and its successors would escape the limits and the `stop` of that cgroup, and a container cannot write outside its own.

@@ -11,3 +11,4 @@
   A tester (a model) found that the drives stored this suspension as a revocation, which a real cluster adopted with one of them. They now omit it (`test_a_rehearsal_on_blank_drives_records_no_revocation`).
 - **Open.** On the cluster's own drives, `client.pem` has the state of the source if they ran release 0.5.0 or earlier, and the command says so; `recover-quorum` does too (`AQuorumRecoverySaysIfTheDrivesRecordNoRevocation`). It also has if all that answer were down from the revocation on.
   They look like the drives of a cluster without a revocation, so only a suspension in nearly every recovery would cover them. That would stop all mounts, which a recovery promises to keep. Evicted clients cannot be suspended, because their ids are unknown.
+- **Narrowed in release 0.6.0:** [a revocation needs a quorum of witnesses](../silence-in-recoveries.md), and a recovery that may miss it suspends `client.pem`.

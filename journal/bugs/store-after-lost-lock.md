@@ -8,3 +8,4 @@
   The search also missed children of untraced processes, and added 0.1 to 0.2 s to the first fault after each open.
 - **Untried.** Failing the other process's read instead discards nothing, but raises `SIGBUS` in programs that only load, for as long as an idle holder lives.
 - **Tests.** `test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has_loaded` and `test_a_mapping_whose_stores_were_lost_gets_no_page_that_a_new_mapping_has_loaded` are expected failures. `test_sqlite_keeps_its_commits_beside_the_idle_holder_of_a_lost_lock` guards against the reverted fix.
+- **Narrowed in release 0.6.0** by [the untried option](../release-order.md#the-holder-of-a-lost-lock-l7-narrowed), which also replaced these tests.

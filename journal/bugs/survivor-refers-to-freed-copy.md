@@ -10,3 +10,4 @@
   - A changed file went back to the backup if all of its later stripes seemed freed. But silent former members, or servers that a restored manager does not know, may have them: 14 of 60 files lost confirmed writes. `SilentHolderTest` has that case.
   - A file with the same inode version in both has the same bytes. But its copy is also freed if a user has overwritten it since the survivor's state. It then returned its old bytes with a clean `fsck`, where it had given `EIO`. The drives do not show why a stripe was freed.
 - **Test.** `AFileThatWasCompactedTwiceIsRestoredBesideALaggingSurvivor`, an expected failure.
+- **Since release 0.6.0,** [`restore --prefer-backup`](../silence-in-recoveries.md#l111-stays-open) replaces deleting the replicas.
