@@ -57,6 +57,12 @@ add_test(NAME RandomFaults.KeepEveryPromiseWithTripleParityClay
          COMMAND fault_simulation --placement-racks --triple-parity-clay --first-seed 3001)
 add_test(NAME RandomFaults.ClientsAvoidASlowRackAndASlowServer
          COMMAND fault_simulation --placement-racks --first-seed 2165)
+foreach(variant IN ITEMS "--faults=permanent loss,wipe,flapping" "--faults=permanent loss,full cluster,leader stall"
+                         --finalize-upgrade --placement-racks)
+  string(MAKE_C_IDENTIFIER "${variant}" name)
+  add_test(NAME RandomFaults.KeepEveryPromiseWithRanges/${name}
+           COMMAND fault_simulation --range-faults ${variant} --first-seed 5001 --seed-count ${seeds_per_test})
+endforeach()
 add_test(NAME RandomFaults.Relays COMMAND fault_simulation --relays --first-seed 3001 --seed-count ${seeds_per_test})
 add_test(NAME RandomFaults.ASeedReplaysExactly COMMAND fault_simulation --check-determinism --seed-count 2 --jobs 2)
 get_directory_property(fault_simulation_tests TESTS)

@@ -83,6 +83,7 @@ Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Hea
   response.set_map_epoch(state_.get_map().get_epoch());
   response.set_report_id(reports_.get_report_id(id));
   response.set_is_rebuild_active(planner_.is_rebuilding());
+  for (const ServerId assistant : planner_.list_assistants(id)) response.add_assistant_server_ids(assistant);
   membership_.request_reformats(heartbeat, std::bind_front(&Controller::can_spare_failed_drive, this), response);
   return response;
 }

@@ -35,9 +35,11 @@ struct DriveThread {
   Scrubber scrubber{cluster, drives, repairer, garbage_collector};
   SlotCleaner slot_cleaner{cluster, drives};
   InventoryClient inventories{cluster};
-  TransferScheduler scheduler{options.drives.size(), share};
+  AssistantPool assistants{cluster, loads, share};
+  TransferScheduler scheduler{assistants, options.drives.size(), share};
   InterruptedRuns interrupted_runs;
-  const TaskEnvironment task_environment{cluster, drives, writer, loads, inventories, scheduler, interrupted_runs};
+  const TaskEnvironment task_environment{cluster,     drives,     writer,    loads,
+                                         inventories, assistants, scheduler, interrupted_runs};
   PeerConnector peer_connector;
 };
 
@@ -59,7 +61,8 @@ struct DriveThreads {
 
   DriveDirectory directory;
   SourceLoadTable source_loads;
-  std::deque<ThreadBound<DriveThread>> members;  // By thread index.
+  std::deque<ThreadCapacity> capacities;  // By thread index, like `members`.
+  std::deque<ThreadBound<DriveThread>> members;
 };
 
 }  // namespace dcfs::storage

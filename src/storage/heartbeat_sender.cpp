@@ -195,8 +195,13 @@ Task<proto::Heartbeat::Request> HeartbeatSender::build_request() {
 }
 
 void HeartbeatSender::apply_response(const proto::Heartbeat::Response& response, const HeartbeatReply& reply) {
+  std::vector<ServerId> assistants(response.assistant_server_ids().begin(), response.assistant_server_ids().end());
+  if (options_.alter_assistants) options_.alter_assistants(assistants);
   for (ThreadBound<DriveThread>& member : threads_.members) {
-    member.send([reply](DriveThread& thread) { thread.drives.observe_heartbeat(reply); });
+    member.send([reply, assistants](DriveThread& thread) {
+      thread.drives.observe_heartbeat(reply);
+      thread.scheduler.assign_assistants(assistants);
+    });
   }
   report_id_ = response.report_id();
   activity_meter_.set_rebuild_active(response.is_rebuild_active());

@@ -6,6 +6,7 @@
 #include "storage/pieces/piece_service.h"
 #include "storage/rebuild/buffer_preallocation.h"
 #include "storage/rebuild/group_task_worker.h"
+#include "storage/rebuild/range_service.h"
 #include "storage/rebuild/source_connector.h"
 
 namespace dcfs {
@@ -20,12 +21,14 @@ struct StorageService::Components {
         budget(options.drives.size()) {
     const auto on_state_change = [this] { drive_state_change.send(std::mem_fn(&Condition::notify_all)); };
     for (size_t index = 0; index < endpoints.get_thread_count(); ++index) {
+      threads.capacities.emplace_back();
       threads.members.emplace_back(endpoints.get_executor(index), cluster, endpoints.get_endpoint(index), options,
                                    threads.directory, threads.source_loads, deletion_confirmer, openers[index],
                                    on_state_change);
     }
     for (size_t index = 0; index < endpoints.get_thread_count(); ++index) {
       piece_services.emplace_back(endpoints.get_executor(index), threads, index, budget);
+      range_services.emplace_back(endpoints.get_executor(index), threads, index);
     }
     worker.emplace(cluster, threads);
     source_connector.emplace(cluster, threads);
@@ -41,6 +44,7 @@ struct StorageService::Components {
   storage::DriveThreads threads;
   storage::DriveBudget budget;
   std::deque<ThreadBound<storage::PieceService>> piece_services;
+  std::deque<ThreadBound<storage::RangeService>> range_services;
   // These run on the main thread, which has all control connections.
   std::optional<storage::GroupTaskWorker> worker;
   std::optional<storage::SourceConnector> source_connector;

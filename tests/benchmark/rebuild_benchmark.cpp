@@ -33,8 +33,8 @@ int main(int argument_count, char** arguments) {
   }
   const std::vector<double>& finish_seconds = figures->finish_seconds;
   fmt::print(
-      "ratio {:.2f}: {:.1f} s, limit {:.1f} s; 50% of the workers {:.1f} s, 90% {:.1f} s; reads {:.2f}; p99 ratio "
+      "ratio {:.2f}: {:.1f} s, limit {:.1f} s; 50% of the workers {:.1f} s, 90% {:.1f} s; link bytes {:.2f}; p99 ratio "
       "{:.2f}\n",
       figures->get_limit_ratio(), figures->seconds, figures->limit_seconds, finish_seconds[finish_seconds.size() / 2],
-      finish_seconds[finish_seconds.size() * 9 / 10], figures->read_bytes_per_rebuilt_byte, figures->p99_ratio);
+      finish_seconds[finish_seconds.size() * 9 / 10], figures->link_bytes_per_rebuilt_byte, figures->p99_ratio);
 }

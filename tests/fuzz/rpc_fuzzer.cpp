@@ -45,9 +45,9 @@ class RequestSender {
                   AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock,
                   ResolveStripes, ListStripes, ListDanglingExtents, GetShardStatistics, InspectInode,
                   PrepareTransaction, FinishTransaction, GetTransactionState, WritePiece, ReadPiece, VerifyPieces,
-                  DeleteStripes, StartGroupTasks, PrepareRebuild, InventorySlots, StoreRebuiltPiece, CopyExtents,
-                  CreateVolume, UpdateVolume, DeleteVolume, ListVolumes, GetShardUsage, SetQuotaShares, SummarizeTrees,
-                  ListTrash, PurgeTrashEntry, PurgeDirectory, RestartTrashRetention>();
+                  DeleteStripes, StartGroupTasks, PrepareRebuild, DecodeRange, InventorySlots, StoreRebuiltPiece,
+                  CopyExtents, CreateVolume, UpdateVolume, DeleteVolume, ListVolumes, GetShardUsage, SetQuotaShares,
+                  SummarizeTrees, ListTrash, PurgeTrashEntry, PurgeDirectory, RestartTrashRetention>();
     }
     cluster_.get_simulator().run_for(2s);
   }

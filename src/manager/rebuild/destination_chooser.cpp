@@ -59,7 +59,7 @@ void DestinationChooser::observe_unreachable_peers(ServerId server, std::span<co
   }
 }
 
-void DestinationChooser::update_candidates() {
+void DestinationChooser::update_candidates(const std::set<ServerId>& avoided_servers) {
   const auto is_up = [&](ServerId id) {
     const ManagerState::Server* server = view_.state.find_server(id);
     return server != nullptr && server->record->state() == proto::UP;
@@ -72,7 +72,9 @@ void DestinationChooser::update_candidates() {
   }
   stable_drives_ = select_stable_drives(view_.state, view_.topology.up_drives, kMaxDestinationDowntimeScore);
   slow_drives_ = select_slow_drives(view_.topology.up_drives, bandwidths_);
-  std::erase_if(stable_drives_, [&](DriveId drive) { return slow_drives_.contains(drive); });
+  std::erase_if(stable_drives_, [&](DriveId drive) {
+    return slow_drives_.contains(drive) || avoided_servers.contains(view_.state.get_drive(drive).record->server_id());
+  });
   stable_drives_by_server_.assign(view_.state.get_servers().size(), {});
   for (const DriveId drive : stable_drives_)
     stable_drives_by_server_[view_.table.get_server_index(drive)].push_back(drive);

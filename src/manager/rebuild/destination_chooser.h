@@ -19,8 +19,8 @@ class DestinationChooser {
   void observe_bandwidth(DriveId drive, uint64_t bandwidth) { bandwidths_[drive] = bandwidth; }
   // Takes the servers that `server` probes in vain, from its heartbeat.
   void observe_unreachable_peers(ServerId server, std::span<const ServerId> peers);
-  // Call it before each round of choices.
-  void update_candidates();
+  // Call it before each round of choices. The drives of `avoided_servers` are a last resort.
+  void update_candidates(const std::set<ServerId>& avoided_servers = {});
 
   // Counts the reads of a group that is about to be planned, so that earlier choices allow for them.
   void forecast_task(GroupId group, const TaskGoal& goal);

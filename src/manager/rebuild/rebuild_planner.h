@@ -5,10 +5,17 @@
 #include <set>
 #include <tuple>
 
-#include "manager/membership/straggler_detector.h"
 #include "manager/rebuild/destination_chooser.h"
 #include "manager/rebuild/rebuild_preparer.h"
+#include "manager/rebuild/task_balancer.h"
 #include "manager/state/task_sink.h"
+
+namespace dcfs::features {
+
+// Servers serve DecodeRange.
+inline constexpr Feature kRebuildAssistants{6};
+
+}  // namespace dcfs::features
 
 namespace dcfs::manager {
 
@@ -54,6 +61,7 @@ class RebuildPlanner {
   bool is_blocked(GroupId group) const { return blocked_groups_.contains(group); }
   const std::set<GroupId>& get_blocked_groups() const { return blocked_groups_; }
   bool avoids_slow_drive(DriveId drive) const { return is_rebuilding() && chooser_.is_slow(drive); }
+  std::vector<ServerId> list_assistants(ServerId worker) const { return get_active_balancer().list_assistants(worker); }
   // Returns the bytes per second since is_rebuilding() became true, once there are any. The running tasks have stored
   // `transferred_bytes`.
   std::optional<double> get_rebuild_rate(uint64_t transferred_bytes) const;
@@ -106,14 +114,20 @@ class RebuildPlanner {
   void plan_task(GroupId group, StateUpdate& update);
   void start_task(GroupId group, const TaskGoal& goal, const Destinations& destinations, StateUpdate& update);
   bool can_plan_next_task() const;
-  void move_tasks_off_stragglers(StateUpdate& update);
+  void remove_balanced_task(GroupId group, bool is_completed);
+  // Urgent tasks suspend the gentle ones.
+  const TaskBalancer& get_active_balancer() const {
+    return urgent_balancer_.has_tasks() ? urgent_balancer_ : gentle_balancer_;
+  }
+  void balance_tasks(StateUpdate& update);
   void track_rebuild(StateUpdate& update);
 
   ClusterView view_;
   TaskSink& sink_;
   DestinationChooser chooser_;
   RebuildPreparer preparer_;
-  StragglerDetector stragglers_;
+  TaskBalancer urgent_balancer_;
+  TaskBalancer gentle_balancer_;
   std::map<GroupId, proto::GroupTaskResult> results_;
   TimePoint next_swap_time_ = TimePoint::min();
   UsageState usage_state_ = UsageState::kAwaited;

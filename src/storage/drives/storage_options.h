@@ -43,6 +43,10 @@ struct StorageOptions {
   // Returns the time since the server last refused a connection for lack of descriptors. For heartbeats.
   std::function<std::optional<Duration>()> get_connection_refusal_age;
   std::function<ProcessorTimes()> read_processor_times = [] { return ProcessorTimes(); };
+  // Simulations inject faults with these. One edits the assistants that the manager has assigned to this server. The
+  // other delays or edits the pieces that this server has decoded for another.
+  std::function<void(std::vector<ServerId>&)> alter_assistants;
+  std::function<Task<>(BufferChain&)> alter_decoded_pieces;
 };
 
 }  // namespace dcfs

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "cluster/routing/drive_call.h"
+#include "common/count_guard.h"
 #include "common/timeouts.h"
 #include "storage/drives/map_queries.h"
 #include "storage/pieces/stripe_resolver.h"
@@ -11,10 +12,8 @@
 namespace dcfs::storage {
 namespace {
 
-// What a piece counts for in the window at least. It bounds the number of small requests in flight.
-constexpr uint64_t kMinPieceCharge = 32 * kKiB;
-
-uint64_t get_piece_charge(const StripeLayout& layout) { return std::max<uint64_t>(layout.piece_size, kMinPieceCharge); }
+// Ranges shrink toward the end of a task, so that its assistants finish together.
+constexpr size_t kMinRemainingRangeCount = 16;
 
 bool has_enough_sources(const FetchRequest& request) {
   std::set<uint32_t> indexes;
@@ -114,23 +113,32 @@ void GroupTaskRun::add_incomplete_stripe(const StripeJob& job, Status transient_
 Task<Status> GroupTaskRun::transfer_stripes() {
   if (!plan_.jobs.empty()) environment_.scheduler.add_queue(*this);
   is_interrupted_ = true;
-  resume_transfers();
+  queue_jobs();
   transfers_.spawn(preempt_fetches_when_suspended());
   while (ended_job_count_ < plan_.jobs.size() && store_error_.is_ok()) co_await job_ended_.wait();
   environment_.scheduler.remove_queue(*this);
   transfers_.cancel();
+  delegations_.clear();
   is_interrupted_ = !store_error_.is_ok();
   co_return store_error_;
 }
 
-void GroupTaskRun::resume_transfers() {
+void GroupTaskRun::queue_jobs() {
   InterruptedRuns::Transfers candidates = std::exchange(stripe_transfers_, {});
-  std::ranges::partition(plan_.jobs, [&](const StripeJob& job) {
-    const auto candidate = candidates.find(job.stripe);
-    return candidate != candidates.end() && candidate->second->can_serve(make_request(job)) &&
-           stripe_transfers_.insert(candidates.extract(candidate)).inserted;
-  });
-  for (size_t count = stripe_transfers_.size(); count > 0; --count) start_next_transfer();
+  for (const StripeJob& job : plan_.jobs) {
+    const FetchRequest request = make_request(job);
+    if (auto candidate = candidates.extract(job.stripe); candidate && candidate.mapped()->can_serve(request)) {
+      stripe_transfers_.insert(std::move(candidate));
+      start_transfer(job);
+    } else {
+      waiting_jobs_.push_back(job, get_locality(request));
+    }
+  }
+}
+
+void GroupTaskRun::requeue_job(const StripeJob& job, Locality locality) {
+  waiting_jobs_.push_front(job, locality);
+  environment_.scheduler.notify_change();
 }
 
 FetchRequest GroupTaskRun::make_request(const StripeJob& job) const {
@@ -143,36 +151,30 @@ Task<> GroupTaskRun::preempt_fetches_when_suspended() {
   while (true) {
     co_await environment_.scheduler.wait_for_suspension();
     for (const auto& [stripe, transfer] : stripe_transfers_) transfer->preempt_reads();
+    for (const Delegation& delegation : delegations_) {
+      if (delegation.traffic_class != TrafficClass::kUrgentRebuild) delegation.result.set(std::nullopt);
+    }
   }
-}
-
-bool GroupTaskRun::has_waiting_job() const {
-  return !preempted_jobs_.empty() || started_job_count_ < plan_.jobs.size();
-}
-
-const StripeJob& GroupTaskRun::get_next_job() const {
-  return preempted_jobs_.empty() ? plan_.jobs[started_job_count_] : *preempted_jobs_.back();
 }
 
 TrafficClass GroupTaskRun::get_traffic_class() const { return control_.traffic_class; }
 
-double GroupTaskRun::estimate_wait_seconds() const {
-  const FetchRequest request = make_fetch_request(task_, plan_, get_next_job());
+double GroupTaskRun::estimate_wait_seconds(LocalityRange localities) const {
+  const FetchRequest request = make_request(*waiting_jobs_.find_next_job(localities));
   const std::vector<PieceSource> sources = select_sources(request, environment_.loads);
   double total_seconds = 0;
   for (const PieceSource& source : sources) total_seconds += environment_.loads.estimate_wait_seconds(source.drive);
   return total_seconds / static_cast<double>(std::max<size_t>(sources.size(), 1));
 }
 
-void GroupTaskRun::start_next_transfer() {
-  const StripeJob& job = get_next_job();
-  if (preempted_jobs_.empty()) {
-    ++started_job_count_;
-    control_.stripe_count = plan_.jobs.size();
-  } else {
-    preempted_jobs_.pop_back();
-  }
-  if (!has_waiting_job()) environment_.scheduler.remove_queue(*this);
+void GroupTaskRun::start_next_transfer(LocalityRange localities) {
+  const StripeJob& job = *waiting_jobs_.find_next_job(localities);
+  waiting_jobs_.remove_job(job);
+  start_transfer(job);
+}
+
+void GroupTaskRun::start_transfer(const StripeJob& job) {
+  control_.stripe_count = plan_.jobs.size();
   const TrafficClass traffic_class = get_traffic_class();
   // A copy reserves as much as decoding does, because it may turn into that.
   const uint64_t piece_count = std::max<uint64_t>(job.layout.data_count, std::popcount(job.destinations));
@@ -188,17 +190,20 @@ void GroupTaskRun::start_next_transfer() {
 Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, bool is_resumed,
                                      std::unique_ptr<TransferScheduler::Reservation> reservation) {
   StripeTransfer& transfer = *stripe_transfers_.at(job.stripe);
+  const TimePoint start_time = get_time();
   Result<std::vector<PieceRange>> pieces = co_await transfer.wait_for_pieces();
-  if (pieces.is_ok()) reservation->record_fetch_time(transfer.get_median_read_time());
+  if (const std::optional<Duration> read_time = transfer.get_median_read_time()) {
+    reservation->record_fetch_time(*read_time);
+    environment_.assistants.record_own_stripe(get_time() - start_time);
+  }
   // A resumed fetch had the sources of an earlier task, so its failure says nothing about this one's.
   if (pieces.get_code() == ErrorCode::kInterrupted || (is_resumed && !pieces.is_ok())) {
     stripe_transfers_.erase(job.stripe);
-    if (!has_waiting_job()) environment_.scheduler.add_queue(*this);
-    preempted_jobs_.push_back(&job);
+    requeue_job(job, get_locality(make_request(job)));
     co_return;
   }
   if (pieces.is_ok()) {
-    reservation->shrink_to(pieces->size() * get_piece_charge(job.layout));
+    if (reservation) reservation->shrink_to(pieces->size() * get_piece_charge(job.layout));
     std::vector<Task<Status>> stores;
     HolderMask destinations = job.destinations;
     for (PieceRange& piece : *pieces) {
@@ -217,6 +222,74 @@ Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, bool is_resumed,
   if (store_error_.is_ok()) stripe_transfers_.erase(job.stripe);
   control_.completed_stripe_count = ++ended_job_count_;
   job_ended_.notify_all();
+}
+
+void GroupTaskRun::delegate_next_range(LocalityRange localities, std::shared_ptr<Assistant> assistant) {
+  control_.stripe_count = plan_.jobs.size();
+  std::vector<const StripeJob*> jobs;
+  const size_t max_job_count = divide_round_up(waiting_jobs_.get_size(), kMinRemainingRangeCount);
+  StripeRange range;
+  uint64_t size = 0;
+  while (const StripeJob* job = waiting_jobs_.find_next_job(localities)) {
+    FetchRequest request = make_request(*job);
+    if (jobs.size() == max_job_count || (!jobs.empty() && size + get_range_charge(request) > assistant->range_size))
+      break;
+    size += get_range_charge(request);
+    waiting_jobs_.remove_job(*job);
+    jobs.push_back(job);
+    range.push_back(std::move(request));
+  }
+  const TrafficClass traffic_class = range.front().traffic_class;
+  Task<DecodedRange> call = assistant->decoder->decode_range(std::move(range));
+  delegations_.emplace_front(std::move(assistant), traffic_class, std::move(jobs), size, std::move(call));
+  transfers_.spawn(run_delegation(delegations_.begin()), traffic_class);
+}
+
+Task<> GroupTaskRun::run_delegation(std::list<Delegation>::iterator delegation) {
+  AssistantPool& assistants = environment_.assistants;
+  const TimePoint start_time = get_time();
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> { delegation->result.set(co_await *delegation->call); });
+  while (!delegation->result.is_ready() && get_time() < assistants.get_late_time(start_time))
+    co_await run_with_deadline(delegation->result.wait(), assistants.get_late_time(start_time));
+  if (!delegation->result.is_ready()) {
+    AssistantPool::pause_assistant(*delegation->assistant);
+    delegation->is_repeated = true;
+    for (const StripeJob* job : delegation->jobs) requeue_job(*job, Locality::kThread);
+  }
+  std::optional<DecodedRange> decoded = co_await delegation->result.wait();
+  scope.cancel();
+  delegation->call.reset();
+  if (decoded) {
+    if (std::ranges::any_of(*decoded, &DecodedRange::value_type::has_value)) {
+      assistants.record_range(*delegation->assistant, delegation->size, get_time() - start_time);
+    } else {
+      AssistantPool::pause_assistant(*delegation->assistant);
+    }
+    const CountGuard store_guard(delegation->assistant->storing_range_count);
+    environment_.scheduler.notify_change();
+    co_await store_decoded_range(*delegation, *std::move(decoded));
+  } else if (!delegation->is_repeated) {
+    for (const StripeJob* job : delegation->jobs) requeue_job(*job, get_locality(make_request(*job)));
+  }
+  delegations_.erase(delegation);
+  environment_.scheduler.notify_change();
+}
+
+Task<> GroupTaskRun::store_decoded_range(const Delegation& delegation, DecodedRange decoded) {
+  TaskScope stores;
+  for (size_t index = 0; index < decoded.size(); ++index) {
+    const StripeJob& job = *delegation.jobs[index];
+    if (!decoded[index]) {
+      if (!delegation.is_repeated) requeue_job(job, Locality::kThread);
+    } else if (!delegation.is_repeated || waiting_jobs_.remove_job(job)) {
+      stripe_transfers_[job.stripe] = std::make_unique<StripeTransfer>(make_request(job), *std::move(decoded[index]));
+      stores.spawn(transfer_stripe(job, /*is_resumed=*/false, nullptr));
+    } else if (const auto transfer = stripe_transfers_.find(job.stripe); transfer != stripe_transfers_.end()) {
+      transfer->second->supply_pieces(*std::move(decoded[index]));
+    }
+  }
+  co_await stores.join();
 }
 
 void GroupTaskRun::count_stored_pieces(const StripeJob& job) {

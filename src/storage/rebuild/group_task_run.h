@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 
 #include "storage/pieces/piece_writer.h"
 #include "storage/rebuild/interrupted_runs.h"
@@ -16,6 +17,7 @@ struct TaskEnvironment {
   PieceWriter& writer;
   SourceLoadTracker& loads;
   InventoryClient& inventories;
+  AssistantPool& assistants;
   TransferScheduler& scheduler;
   InterruptedRuns& interrupted_runs;
 };
@@ -43,23 +45,42 @@ class GroupTaskRun : private TransferScheduler::Queue {
     Status transient_error;  // Not OK if a source that did not answer might have made the difference.
   };
 
+  // A range that an assistant decodes.
+  struct Delegation {
+    std::shared_ptr<Assistant> assistant;
+    TrafficClass traffic_class;
+    std::vector<const StripeJob*> jobs;
+    uint64_t size = 0;
+    std::optional<Task<DecodedRange>> call;
+    Future<std::optional<DecodedRange>> result;  // Nothing if it was preempted.
+    bool is_repeated = false;                    // It was late, so its jobs were queued again. The first result counts.
+  };
+
   TrafficClass get_traffic_class() const override;
-  double estimate_wait_seconds() const override;
-  void start_next_transfer() override;
+  bool has_job(LocalityRange localities) const override { return waiting_jobs_.find_next_job(localities) != nullptr; }
+  bool has_started() const override { return control_.stripe_count > 0; }
+  // Only they pass to the next run, if this one is interrupted too.
+  bool needs_own_fetches() const override { return follows_interrupted_run_; }
+  double estimate_wait_seconds(LocalityRange localities) const override;
+  void start_next_transfer(LocalityRange localities) override;
+  void delegate_next_range(LocalityRange localities, std::shared_ptr<Assistant> assistant) override;
 
   Task<Status> run_phases();
   // Records as incomplete the stripes for which the inventories show too few pieces, and removes their jobs.
   void remove_infeasible_jobs();
   void add_incomplete_stripe(const StripeJob& job, Status transient_error);
   Task<Status> transfer_stripes();
-  // Starts the jobs for which an interrupted run has left a transfer, whatever the window permits.
-  void resume_transfers();
+  // Queues the jobs, but starts those for which an interrupted run has left a transfer, whatever the window permits.
+  void queue_jobs();
   FetchRequest make_request(const StripeJob& job) const;
+  void requeue_job(const StripeJob& job, Locality locality);
   Task<> preempt_fetches_when_suspended();
-  bool has_waiting_job() const;
-  const StripeJob& get_next_job() const;
+  void start_transfer(const StripeJob& job);
+  // `reservation` is null if an assistant has decoded the stripe.
   Task<> transfer_stripe(const StripeJob& job, bool is_resumed,
                          std::unique_ptr<TransferScheduler::Reservation> reservation);
+  Task<> run_delegation(std::list<Delegation>::iterator delegation);
+  Task<> store_decoded_range(const Delegation& delegation, DecodedRange decoded);
   void count_stored_pieces(const StripeJob& job);
   Task<> count_unconfirmed_reconstructions();
   // Counts the unavailable ones. Returns one that its shard did not resolve, if any.
@@ -70,9 +91,9 @@ class GroupTaskRun : private TransferScheduler::Queue {
   const proto::GroupTask& task_;
   TaskControl& control_;
   TaskPlan plan_;
-  size_t started_job_count_ = 0;
+  JobQueue waiting_jobs_;
+  std::list<Delegation> delegations_;
   size_t ended_job_count_ = 0;
-  std::vector<const StripeJob*> preempted_jobs_;  // They start again before the others.
   InterruptedRuns::Transfers stripe_transfers_;  // Until their pieces are stored. At first those of an interrupted run.
   bool follows_interrupted_run_ = false;
   bool is_interrupted_ = false;  // If it ends now.

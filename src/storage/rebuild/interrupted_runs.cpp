@@ -17,14 +17,25 @@ StripeTransfer::StripeTransfer(ClusterClient& cluster, SourceLoadTracker& loads,
     : layout_(request.layout),
       target_indexes_(request.target_indexes),
       traffic_class_(request.traffic_class),
-      fetch_(cluster, loads, std::move(request)) {
+      fetch_(std::in_place, cluster, loads, std::move(request)) {
   scope_.spawn(
       [this]() -> Task<> {
-        Result<std::vector<PieceRange>> pieces = co_await fetch_.wait_for_pieces();
+        Result<std::vector<PieceRange>> pieces = co_await fetch_->wait_for_pieces();
+        if (pieces_.is_ready()) co_return;
+        if (pieces.is_ok()) median_read_time_ = fetch_->get_median_read_time();
         has_failed_ = !pieces.is_ok();
         pieces_.set(std::move(pieces));
       },
       traffic_class_);
+}
+
+StripeTransfer::StripeTransfer(const FetchRequest& request, std::vector<PieceRange> pieces)
+    : layout_(request.layout), target_indexes_(request.target_indexes), traffic_class_(request.traffic_class) {
+  supply_pieces(std::move(pieces));
+}
+
+void StripeTransfer::preempt_reads() {
+  if (fetch_) fetch_->preempt_reads();
 }
 
 bool StripeTransfer::can_serve(const FetchRequest& request) const {

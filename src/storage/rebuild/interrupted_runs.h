@@ -12,13 +12,18 @@ namespace dcfs::storage {
 class StripeTransfer {
  public:
   StripeTransfer(ClusterClient& cluster, SourceLoadTracker& loads, FetchRequest request);
+  // For a stripe that an assistant has decoded.
+  StripeTransfer(const FetchRequest& request, std::vector<PieceRange> pieces);
 
   // True unless it has failed, or yields other pieces or has another traffic class than `request` needs.
   bool can_serve(const FetchRequest& request) const;
   // As in StripeFetch.
   Task<Result<std::vector<PieceRange>>> wait_for_pieces() const { return pieces_.wait(); }
-  void preempt_reads() { fetch_.preempt_reads(); }
-  Duration get_median_read_time() const { return fetch_.get_median_read_time(); }
+  void preempt_reads();
+  // Returns nothing unless its own fetch has produced the pieces.
+  std::optional<Duration> get_median_read_time() const { return median_read_time_; }
+  // Ends the wait for the fetch, unless that has already ended.
+  void supply_pieces(std::vector<PieceRange> pieces) { pieces_.set(std::move(pieces)); }
   // Starts `store`, which must not refer to the caller, and returns a wait for its result.
   Task<Status> start_store(Task<Status> store);
   bool has_started_store() const { return has_started_store_; }
@@ -27,7 +32,8 @@ class StripeTransfer {
   const StripeLayout layout_;
   const std::vector<uint32_t> target_indexes_;
   const TrafficClass traffic_class_;
-  StripeFetch fetch_;
+  std::optional<StripeFetch> fetch_;
+  std::optional<Duration> median_read_time_;
   Future<Result<std::vector<PieceRange>>> pieces_;
   bool has_failed_ = false;
   bool has_started_store_ = false;

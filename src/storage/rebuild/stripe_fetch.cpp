@@ -29,6 +29,20 @@ bool is_piece_damaged(ErrorCode code) { return code == ErrorCode::kCorruption ||
 
 }  // namespace
 
+proto::ReadPiece::Request make_read_request(const FetchRequest& fetch, const PieceSource& source, BlockSpan span,
+                                            const BlockSet& omitted) {
+  proto::ReadPiece::Request request;
+  request.set_drive_id(source.drive);
+  request.set_group_id(fetch.group);
+  request.set_slot(fetch.layout.get_slot(fetch.stripe, source.piece_index));
+  request.set_stripe_id(fetch.stripe);
+  request.set_offset(span.offset);
+  request.set_length(span.length);
+  request.set_omitted_blocks(serialize_block_set(omitted));
+  *request.mutable_expected_layout() = serialize_layout(fetch.layout);
+  return request;
+}
+
 StripeFetch::StripeFetch(ClusterClient& cluster, SourceLoadTracker& loads, FetchRequest request)
     : cluster_(cluster), loads_(loads), request_(std::move(request)) {
   update_plan();
@@ -192,16 +206,8 @@ Task<> StripeFetch::read_source(PieceSource source, BlockSet blocks, double max_
 Task<Result<PieceRange>> StripeFetch::read_range(PieceSource source, BlockSpan span, BlockSet omitted, double max_price,
                                                  LoadTable::PendingTransfer* transfer) {
   const StripeLayout& layout = request_.layout;
-  proto::ReadPiece::Request request;
-  request.set_drive_id(source.drive);
-  request.set_group_id(request_.group);
-  request.set_slot(layout.get_slot(request_.stripe, source.piece_index));
-  request.set_stripe_id(request_.stripe);
-  request.set_offset(span.offset);
-  request.set_length(span.length);
-  request.set_omitted_blocks(serialize_block_set(omitted));
+  proto::ReadPiece::Request request = make_read_request(request_, source, span, omitted);
   request.set_max_price(max_price);
-  *request.mutable_expected_layout() = serialize_layout(layout);
   const TimePoint call_time = get_time();
   DCFS_CO_ASSIGN_OR_RETURN(auto reply,
                            co_await call_drive<proto::ReadPiece>(cluster_, source.drive, std::move(request), {},

@@ -4,9 +4,14 @@
 #include <vector>
 
 #include "cluster/cluster_client.h"
+#include "proto/storage.pb.h"
 #include "storage/rebuild/source_selection.h"
 
 namespace dcfs::storage {
+
+// Returns the request for `span` of the piece of `source`, without the blocks in `omitted`.
+proto::ReadPiece::Request make_read_request(const FetchRequest& fetch, const PieceSource& source, BlockSpan span,
+                                            const BlockSet& omitted);
 
 // Produces verified pieces of one stripe: by copy if sources have all of them, by repair if the codec and the sources
 // allow it, and by decoding otherwise. It replaces a source that fails or is unresponsive, and reports a corrupt piece

@@ -10,6 +10,10 @@ namespace {
 // The next stripe comes from one of this many oldest tasks. More choice evens out the sources' queues, but delays
 // the end of the tasks that the manager put first.
 constexpr size_t kCandidateCount = 8;
+// Of those, this many may have started, on all threads of a server. The manager can move the others, and a stripe is
+// redundant only once its whole task has ended.
+constexpr size_t kStartedTaskCount = 4;
+constexpr size_t kMinStartedTasksPerThread = 2;
 // With one more for each drive, it keeps the sources busy when a window's size is only one or two stripes.
 constexpr size_t kBaseTransferCount = 3;
 constexpr uint64_t kMaxWindowSizePerDrive = 64 * kMiB;
@@ -48,14 +52,27 @@ void TransferScheduler::Reservation::shrink_to(uint64_t byte_count) {
   scheduler_.changed_.notify_all();
 }
 
-TransferScheduler::TransferScheduler(size_t drive_count, double share)
-    : min_transfer_count_(scale_limit(kBaseTransferCount + std::min(drive_count, kMaxCountedDriveCount), share)),
+TransferScheduler::TransferScheduler(AssistantPool& assistants, size_t drive_count, double share)
+    : assistants_(assistants),
+      max_started_task_count_(std::max(kMinStartedTasksPerThread, scale_limit(kStartedTaskCount, share))),
+      min_transfer_count_(scale_limit(kBaseTransferCount + std::min(drive_count, kMaxCountedDriveCount), share)),
       initial_limit_(
           {.max_size = scale_limit(kMaxWindowSizePerDrive * std::min(drive_count, kMaxCountedDriveCount), share),
            .latency_factor = kFetchTimeFactor,
            .max_latency = kMaxFetchTime}),
       windows_(kTrafficClassCount, {initial_limit_}) {
   scope_.spawn(dispatch_transfers());
+}
+
+void TransferScheduler::publish_capacity(ThreadCapacity& capacity) {
+  capacity_ = &capacity;
+  update_capacity();
+}
+
+// Heartbeats call it, so it also notices the threads that have become idle, and the pauses that have ended.
+void TransferScheduler::assign_assistants(const std::vector<ServerId>& servers) {
+  assistants_.set_servers(servers);
+  if (!queues_.empty()) changed_.notify_all();
 }
 
 void TransferScheduler::add_queue(Queue& queue) {
@@ -76,7 +93,10 @@ void TransferScheduler::suspend_gentle_transfers(TimePoint deadline) {
 
 Task<> TransferScheduler::dispatch_transfers() {
   while (true) {
-    while (Queue* queue = select_queue()) queue->start_next_transfer();
+    for (std::optional<TrafficClass> traffic_class;
+         (traffic_class = select_traffic_class()) && start_next_job(*traffic_class);) {
+    }
+    update_capacity();
     if (get_time() < suspension_deadline_) {
       co_await changed_.wait_until(suspension_deadline_);
     } else {
@@ -85,19 +105,55 @@ Task<> TransferScheduler::dispatch_transfers() {
   }
 }
 
-TransferScheduler::Queue* TransferScheduler::select_queue() const {
-  if (queues_.empty()) return nullptr;
-  const TrafficClass traffic_class = std::ranges::min(queues_, {}, &Queue::get_traffic_class)->get_traffic_class();
-  if (traffic_class != TrafficClass::kUrgentRebuild && get_time() < suspension_deadline_) return nullptr;
-  if (is_full(windows_[static_cast<size_t>(traffic_class)])) return nullptr;
+std::optional<TrafficClass> TransferScheduler::select_traffic_class() const {
+  std::optional<TrafficClass> traffic_class;
+  for (const Queue* queue : queues_) {
+    if (queue->has_job({}) && (!traffic_class || queue->get_traffic_class() < *traffic_class))
+      traffic_class = queue->get_traffic_class();
+  }
+  if (traffic_class != TrafficClass::kUrgentRebuild && get_time() < suspension_deadline_) return std::nullopt;
+  return traffic_class;
+}
 
+bool TransferScheduler::start_next_job(TrafficClass traffic_class) {
+  if (!is_full(windows_[static_cast<size_t>(traffic_class)])) {
+    if (Queue* queue = select_queue(traffic_class, Locality::kThread)) {
+      queue->start_next_transfer(get_localities(*queue, Locality::kThread));
+      return true;
+    }
+  }
+  for (const Locality locality : {Locality::kServer, Locality::kCluster}) {
+    std::shared_ptr<Assistant> assistant = assistants_.find_assistant(locality);
+    if (Queue* queue = assistant ? select_queue(traffic_class, locality) : nullptr) {
+      queue->delegate_next_range(get_localities(*queue, locality), std::move(assistant));
+      return true;
+    }
+  }
+  return false;
+}
+
+LocalityRange TransferScheduler::get_localities(const Queue& queue, Locality decoder_locality) const {
+  const bool spares_link =
+      decoder_locality != Locality::kCluster && assistants_.has_enough_servers() && !queue.needs_own_fetches();
+  return {decoder_locality, spares_link ? Locality::kServer : Locality::kCluster};
+}
+
+TransferScheduler::Queue* TransferScheduler::select_queue(TrafficClass traffic_class, Locality decoder_locality) const {
+  const auto is_waiting = [&](const Queue* queue) {
+    return queue->get_traffic_class() == traffic_class && queue->has_job({});
+  };
+  const bool may_start_task = std::cmp_less(
+      std::ranges::count_if(queues_, [&](const Queue* queue) { return queue->has_started() && is_waiting(queue); }),
+      max_started_task_count_);
   // Preferring short queues feeds the drives whose queues are about to empty, and passes over tasks with a slow source.
   Queue* best_queue = nullptr;
   double best_wait_seconds = 0;
   size_t candidate_count = 0;
   for (Queue* queue : queues_) {
-    if (queue->get_traffic_class() != traffic_class) continue;
-    const double wait_seconds = queue->estimate_wait_seconds();
+    if (!is_waiting(queue) || !(may_start_task || queue->has_started())) continue;
+    const LocalityRange localities = get_localities(*queue, decoder_locality);
+    if (!queue->has_job(localities)) continue;
+    const double wait_seconds = queue->estimate_wait_seconds(localities);
     if (best_queue == nullptr || wait_seconds < best_wait_seconds) {
       best_queue = queue;
       best_wait_seconds = wait_seconds;
@@ -105,6 +161,14 @@ TransferScheduler::Queue* TransferScheduler::select_queue() const {
     if (++candidate_count == kCandidateCount) break;
   }
   return best_queue;
+}
+
+void TransferScheduler::update_capacity() {
+  if (capacity_ == nullptr) return;
+  size_t used_count =
+      std::ranges::any_of(queues_, [](const Queue* queue) { return queue->has_job({}); }) ? min_transfer_count_ : 0;
+  for (const Window& window : windows_) used_count += window.transfer_count;
+  capacity_->unused_transfer_count = min_transfer_count_ - std::min(used_count, min_transfer_count_);
 }
 
 }  // namespace dcfs::storage

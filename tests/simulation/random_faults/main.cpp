@@ -39,6 +39,7 @@ bool run_seed(uint64_t seed, const Options& options) {
   std::string text = fmt::format("seed {} {}: {} operations, {} fault events, {} simulated, trace hash {:016x}\n", seed,
                                  report.failures.empty() ? "passed" : "FAILED", report.operation_count,
                                  report.fault_events.size(), format_duration(report.simulated_time), report.trace_hash);
+  if (options.run.has_range_faults) text += fmt::format("  {} ranges were decoded by assistants\n", report.range_count);
   if (!report.failures.empty()) text += fmt::format("  {} failures with {}\n", report.failures.size(), report.shape);
   report.failures.resize(std::min(report.failures.size(), kMaxPrintedFailureCount));
   for (const std::string& failure : report.failures) text += fmt::format("  {}\n", failure);
@@ -94,6 +95,8 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_flag("--teams", options.run.has_teams, "With --volumes: use a team credential and the trash");
   app.add_flag("--relays", options.run.uses_relays, "Make all clients call the leaders through relays");
+  app.add_flag("--range-faults", options.run.has_range_faults,
+               "Let other servers decode most rebuilt pieces, and make some of their results late or wrong");
   app.add_flag("--finalize-upgrade", options.run.finalizes_upgrade,
                "Start at the base feature level, and finalize the upgrade during the faults");
   app.add_option("--servers", options.run.server_count, "The number of servers, instead of a random one")

@@ -10,6 +10,7 @@
 #include "server/server_config.h"
 #include "simulation/random_faults/commit_checker.h"
 #include "simulation/random_faults/fault_injector.h"
+#include "simulation/random_faults/range_faults.h"
 #include "simulation/random_faults/stored_files.h"
 #include "simulation/random_faults/volume_workload.h"
 
@@ -281,6 +282,7 @@ RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   const Duration network_delay = random.draw_duration(100us, 10ms);
   RunReport report{.shape = describe_shape(options, network_delay)};
   DCFS_LOG_INFO("seed {}: {}", seed, report.shape);
+  if (run_options.has_range_faults) enable_range_faults(options, report.range_count);
 
   SimulatedCluster cluster(options);
   Simulator& simulator = cluster.get_simulator();

@@ -15,7 +15,8 @@ struct RunOptions {
   bool has_volumes = false;              // See VolumeWorkload.
   bool has_teams = false;                // Likewise.
   bool uses_triple_parity_clay = false;  // Requires has_placement_racks.
-  bool uses_relays = false;              // All clients call the leaders through relays.
+  bool has_range_faults = false;
+  bool uses_relays = false;  // All clients call the leaders through relays.
   uint32_t fault_seconds = 45;
   uint32_t server_count = 0;  // 0 draws it.
   std::set<std::string> required_faults;
@@ -27,6 +28,7 @@ struct RunReport {
   size_t operation_count = 0;
   std::vector<std::string> fault_events;
   Duration simulated_time{};
+  uint64_t range_count = 0;  // That assistants have decoded, if the run has range faults.
   uint64_t trace_hash = 0;
   std::vector<std::string> failures;
 };

@@ -104,6 +104,7 @@ Result<proto::Heartbeat::Response> FakeControlPlane::receive_heartbeat(const pro
   proto::Heartbeat::Response response;
   response.set_map_epoch(map_.get_epoch());
   response.set_report_id(report_id);
+  for (const ServerId id : assistants[server]) response.add_assistant_server_ids(id);
   for (const uint64_t id : reformat_format_ids) response.add_reformat_format_ids(id);
   for (const uint32_t index : reformat_unreadable_indexes) response.add_reformat_unreadable_indexes(index);
   return response;

@@ -32,6 +32,7 @@ class FakeControlPlane {
   Duration routine_report_delay{};
   std::set<uint64_t> reformat_format_ids;
   std::set<uint32_t> reformat_unreadable_indexes;
+  std::map<ServerId, std::vector<ServerId>> assistants;  // By worker.
   std::map<ServerId, proto::Heartbeat::Request> last_heartbeats;
   std::map<ServerId, proto::ReportSlots::Request> last_reports;
   std::map<std::pair<ServerId, SlotKey>, proto::SlotUsage> slot_usage;

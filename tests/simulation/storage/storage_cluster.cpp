@@ -72,6 +72,9 @@ StorageCluster::~StorageCluster() {
 Status StorageCluster::start_server(ServerId id) {
   Server& server = get_server(id);
   StorageOptions options{.cluster_id = server.cluster_id, .drive_bandwidth = server.drive_bandwidth};
+  options.alter_decoded_pieces = [this, id](BufferChain& pieces) -> Task<> {
+    if (alter_decoded_pieces) co_await alter_decoded_pieces(id, pieces);
+  };
   options.server.set_id(id);
   options.server.set_address(FakeControlPlane::get_map_address(id));
   options.server.set_data_address(get_data_address(id));

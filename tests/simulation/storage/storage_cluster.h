@@ -105,14 +105,17 @@ class StorageCluster {
   void end_task(GroupId group, bool should_swap);
 
   template <typename Method>
-  Result<typename Method::Response> call(ServerId server, typename Method::Request request) {
+  Result<typename Method::Response> call(ServerId server, typename Method::Request request,
+                                         TrafficClass traffic_class = TrafficClass::kControl) {
     return simulator_.run_task(client_process_, [&] {
-      return client_endpoint_->call<Method>(get_data_address(server), request, {.timeout = 1min});
+      return client_endpoint_->call<Method>(get_data_address(server), request, {1min, traffic_class});
     });
   }
   // Runs `function` in the background on the client.
   void spawn(std::function<Task<>()> function);
 
+  // Receives the pieces that a server has decoded for another, before it sends them.
+  std::function<Task<>(ServerId, BufferChain&)> alter_decoded_pieces;
   CodecId codec = CodecId::kReedSolomon;  // Of the stripes that it makes.
   void publish(proto::MapDelta delta);
 

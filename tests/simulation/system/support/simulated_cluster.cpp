@@ -228,6 +228,7 @@ Task<Status> SimulatedCluster::start_services(SimulatedServer& server) {
     storage.drives.push_back({fmt::format("{}/drive-{}", server.host, storage.drives.size()),
                               [&drive]() -> Result<std::unique_ptr<BlockDevice>> { return drive->open_device(); }});
   }
+  if (options_.edit_storage_options) options_.edit_storage_options(storage);
   DCFS_CO_ASSIGN_OR_RETURN(server.data, co_await DataServices::start(*server.data_endpoints, std::move(storage)));
   co_return Status();
 }

@@ -43,6 +43,7 @@ struct SimulatedClusterOptions {
   RaftOptions raft;
   MachineLimits limits;                                                    // Of every server and client.
   GroupId initial_group_count = ClusterClient::kDefaultInitialGroupCount;  // Of the processes with the client role.
+  std::function<void(StorageOptions&)> edit_storage_options;               // At each start of a server.
 };
 
 // A server's production code on a simulated process. Its drives and its key-value engine outlive crashes.

@@ -178,7 +178,7 @@ class UnevenRebuild {
     const ServerId survivor_count = lost_server_ - (scenario_.second_loss_delay ? 1 : 0);
     UnevenRebuildFigures figures{.finish_seconds = std::vector<double>(survivor_count)};
     std::vector<uint64_t> written_bytes(survivor_count);
-    uint64_t read_bytes = 0;
+    uint64_t link_bytes = 0;
     uint64_t critical_count = 0;
     bool is_slowdown_due = scenario_.slowdown_delay > 0s;
     const auto has_ended = [&](const RebuildStatus& status) {
@@ -187,12 +187,12 @@ class UnevenRebuild {
         for (ServerId id = 0; id < survivor_count; ++id) limit_server(id, true);
         is_slowdown_due = false;
       }
-      read_bytes = 0;
+      link_bytes = 0;
       for (ServerId id = 0; id < survivor_count; ++id) {
         uint64_t bytes = 0;
+        link_bytes += status.servers(static_cast<int>(id)).activity().rebuild_received_bytes();
         for (const auto& drive : status.servers(static_cast<int>(id)).drives()) {
           bytes += sum_rebuild_bytes(drive.written_bytes());
-          read_bytes += sum_rebuild_bytes(drive.read_bytes());
         }
         if (std::exchange(written_bytes[id], bytes) != bytes) figures.finish_seconds[id] = to_seconds(elapsed);
       }
@@ -209,7 +209,7 @@ class UnevenRebuild {
                                ? (8 + 2 * write_factor) * static_cast<double>(critical_count * scenario_.piece_size)
                                : (kClayRepairReadFactor + write_factor) * rebuilt_bytes;
     figures.limit_seconds = traffic / (sum_bandwidths(survivor_count) - get_read_rate());
-    figures.read_bytes_per_rebuilt_byte = static_cast<double>(read_bytes) / rebuilt_bytes;
+    figures.link_bytes_per_rebuilt_byte = static_cast<double>(link_bytes) / rebuilt_bytes;
     std::ranges::sort(figures.finish_seconds);
     return figures;
   }

@@ -27,8 +27,8 @@ struct UnevenRebuildFigures {
   double seconds = 0;
   double limit_seconds = 0;  // For the code's bytes, in the bandwidth that the readers leave.
   double p99_ratio = 0;
-  double read_bytes_per_rebuilt_byte = 0;  // From the drives.
-  std::vector<double> finish_seconds;      // Of each survivor's last rebuilt piece, in ascending order.
+  double link_bytes_per_rebuilt_byte = 0;
+  std::vector<double> finish_seconds;  // Of each survivor's last rebuilt piece, in ascending order.
 
   double get_limit_ratio() const { return seconds / limit_seconds; }
 };
