@@ -18,7 +18,7 @@ class SlotReportTest : public testing::Test {
   }
 
   // Loses a server, lets all workers but one finish, and has that one report its tasks as started.
-  std::map<GroupId, ModelCluster::SentTask> start_slow_tasks(ServerId worker) {
+  std::map<GroupId, ModelCluster::SentTask> start_slow_tasks(ServerId worker, uint64_t completed_stripe_count = 0) {
     cluster.get_server(worker).finishes_tasks = false;
     cluster.get_server(3).is_silent = true;
     cluster.run_for(10s);
@@ -28,6 +28,7 @@ class SlotReportTest : public testing::Test {
       progress.set_group_id(group);
       progress.set_task_id(sent.task.task_id());
       progress.set_stripe_count(16);
+      progress.set_completed_stripe_count(completed_stripe_count);
     }
     cluster.run_for(4s);
     cluster.set_finishes_tasks(true);
@@ -62,16 +63,16 @@ TEST_F(SlotReportTest, ThreeLostMembersAreNotReplacedBecauseTheirGroupLooksEmpty
   for (const auto& [group, sent] : cluster.get_tasks()) EXPECT_LE(sent.task.destinations_size(), 2);
 }
 
-TEST_F(SlotReportTest, AProgressingTaskIsNotRestarted) {
-  const auto tasks = start_slow_tasks(7);
+TEST_F(SlotReportTest, ATaskThatProgressesAtHalfTheMeanRateIsNotRestarted) {
+  start_slow_tasks(7, /*completed_stripe_count=*/8);
+  auto& tasks = *cluster.get_server(7).heartbeat.mutable_started_tasks();
   ASSERT_FALSE(tasks.empty());
-  for (uint64_t count = 1; count < 16; ++count) {
-    for (auto& progress : *cluster.get_server(7).heartbeat.mutable_started_tasks())
-      progress.set_completed_stripe_count(count);
-    cluster.run_for(1s);
+  for (uint64_t count = 9; count < 16; ++count) {
+    for (auto& progress : tasks) progress.set_completed_stripe_count(count);
+    cluster.run_for(500ms);
   }
-  for (const auto& [group, sent] : tasks)
-    EXPECT_EQ(cluster.get_state().get_group(group).state.task_epoch(), sent.task.task_id());
+  for (const auto& progress : tasks)
+    EXPECT_EQ(cluster.get_state().get_group(progress.group_id()).state.task_epoch(), progress.task_id());
 }
 
 TEST_F(SlotReportTest, AStalledTaskIsRestartedElsewhere) {
