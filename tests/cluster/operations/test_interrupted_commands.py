@@ -23,9 +23,9 @@ def test_a_rolling_restart_begins_with_the_server_in_maintenance(prepare_cluster
     cluster.wait_until_healthy()
     cluster.run_client_command("maintenance enter", "--server", 2)
     cluster.kill_servers(2)
-    pids = [server["pids"] for server in cluster.get_servers()]
+    start_times = [server["process_start_time"] for server in cluster.get_servers()]
     cluster.run_cluster_command("restart")
-    assert all(server["pids"] not in pids for server in cluster.get_servers())
+    assert all(server["process_start_time"] not in start_times for server in cluster.get_servers())
     assert {server["mode"] for server in cluster.get_status()["servers"]} == {"in_service"}
 
 

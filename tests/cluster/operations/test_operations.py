@@ -106,9 +106,9 @@ def test_maintenance_and_a_rolling_restart_rebuild_nothing_and_fail_nothing(clus
         assert cluster.get_status()["servers"][leader]["state"] == "down"
         cluster.run_cluster_command("start", "--server", leader)
         cluster.run_client_command("maintenance leave", "--server", leader, "--timeout", "60s")
-        pids = [server["pids"] for server in cluster.get_servers()]
+        start_times = [server["process_start_time"] for server in cluster.get_servers()]
         cluster.run_cluster_command("restart")
-    assert all(server["pids"] not in pids for server in cluster.get_servers())
+    assert all(server["process_start_time"] not in start_times for server in cluster.get_servers())
     status = cluster.get_status()
     assert (status["health"], status["rebuild"]["bytes_rebuilt"]) == ("healthy", 0)
     cluster.run_client_command("fsck")

@@ -27,7 +27,7 @@ def make_restart_command(cluster, program=DCFS):
 
 def test_a_job_outlasts_an_interrupted_rolling_restart_and_the_finalization(prepare_cluster):
     cluster = create_unfinalized_cluster(prepare_cluster, "--racks", 5, servers=7)
-    pids = [server["pids"] for server in cluster.get_servers()]
+    start_times = [server["process_start_time"] for server in cluster.get_servers()]
     command = "test {host} = 127.0.0.1 && " + make_restart_command(cluster)
     with run_training_job("job", [cluster.mount(), cluster.mount()]):
         failing_command = "test {id} != 6 && " + command
@@ -38,7 +38,7 @@ def test_a_job_outlasts_an_interrupted_rolling_restart_and_the_finalization(prep
         result = cluster.run_client_command("upgrade run", "--all", "--restart-command", command)
         restarts = [line for line in result.stderr.splitlines() if "restarting" in line]
         assert restarts[:2] == ["[1/5] restarting server 1", "[1/5] restarting server 6"]
-        assert all(server["pids"] not in pids for server in cluster.get_servers())
+        assert all(server["process_start_time"] not in start_times for server in cluster.get_servers())
         assert "not finalized" in cluster.run_client_command("status").stdout
         assert get_upgrade_status(cluster)["feature_level"] == 2
 

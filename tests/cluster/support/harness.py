@@ -65,6 +65,12 @@ def compute_crc32c(data):
     return value ^ 0xFFFFFFFF
 
 
+def read_start_time(pid):
+    """Returns the start time of the process in clock ticks, or None if there is no such process."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[19])
+
+
 def kill_processes(pids):
     """Sends SIGKILL to all of the processes, then waits for them to end."""
     descriptors = []
@@ -154,7 +160,16 @@ class Cluster:
             os.kill(pid, signal_number)
 
     def kill_servers(self, *server_ids):
-        kill_processes([pid for server_id in server_ids for pid in self.get_servers()[server_id]["pids"]])
+        # The pid of a server that has ended may by now belong to a process of another test.
+        servers = [self.get_servers()[server_id] for server_id in server_ids]
+        kill_processes(
+            [
+                pid
+                for server in servers
+                for pid in server["pids"]
+                if read_start_time(pid) == server["process_start_time"]
+            ]
+        )
 
     def destroy_servers(self, *server_ids):
         self.kill_servers(*server_ids)
