@@ -146,6 +146,7 @@ Many commit hashes in them are not in this repository: the work between `3edd1cc
 ## Tests and audits
 
 - [Expected failures, and tests that depend on their seed](test-tiers.md)
+- [Shortening `scripts/test`](test-time.md)
 - [Fault simulation](fault-simulation.md)
 - [A sweep of 20,000 fault seeds](fault-sweep.md)
 - [The last failures in 20,000 seeds](rare-seeds.md)
