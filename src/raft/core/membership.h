@@ -10,7 +10,6 @@ namespace dcfs::raft {
 const proto::RaftMember* find_member(const Membership& membership, ReplicaId replica_id);
 bool is_voter(const Membership& membership, ReplicaId replica_id);
 size_t count_voters(const Membership& membership);
-inline size_t get_quorum_size(const Membership& membership) { return count_voters(membership) / 2 + 1; }
 std::vector<ReplicaId> list_other_voters(const Membership& membership, ReplicaId own_id);
 bool is_joint(const Membership& membership);
 // Returns the highest value that a quorum of the voters has reached.

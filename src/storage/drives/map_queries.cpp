@@ -55,11 +55,6 @@ uint64_t get_group_version(const ClusterMap& map, GroupId group) {
   return record == nullptr ? 0 : record->version();
 }
 
-bool is_server_of_drive_up(const ClusterMap& map, DriveId drive) {
-  const proto::ServerRecord* server = map.find_server_of_drive(drive);
-  return server != nullptr && server->state() == proto::UP;
-}
-
 Task<bool> wait_for_map(ClusterClient& cluster, TimePoint deadline, std::function<bool()> predicate) {
   while (!predicate()) {
     if (!co_await cluster.wait_for_epoch(cluster.get_map().get_epoch() + 1, deadline)) co_return predicate();

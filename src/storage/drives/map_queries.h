@@ -27,7 +27,6 @@ bool is_assigned(const ClusterMap& map, const DriveSlot& location);
 std::vector<DriveSlot> list_assignments(const ClusterMap& map, GroupId group);
 // Returns 0 for an unknown group.
 uint64_t get_group_version(const ClusterMap& map, GroupId group);
-bool is_server_of_drive_up(const ClusterMap& map, DriveId drive);
 
 // Tests `predicate` after each change of the map. Returns false if `deadline` passes before it holds.
 Task<bool> wait_for_map(ClusterClient& cluster, TimePoint deadline, std::function<bool()> predicate);
