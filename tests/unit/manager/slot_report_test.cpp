@@ -18,7 +18,7 @@ class SlotReportTest : public testing::Test {
   }
 
   // Loses a server, lets all workers but one finish, and has that one report its tasks as started.
-  std::map<GroupId, ModelCluster::SentTask> start_slow_tasks(ServerId worker, uint64_t completed_stripe_count = 0) {
+  std::map<GroupId, ModelCluster::SentTask> start_slow_tasks(ServerId worker) {
     cluster.get_server(worker).finishes_tasks = false;
     cluster.get_server(3).is_silent = true;
     cluster.run_for(10s);
@@ -28,7 +28,6 @@ class SlotReportTest : public testing::Test {
       progress.set_group_id(group);
       progress.set_task_id(sent.task.task_id());
       progress.set_stripe_count(16);
-      progress.set_completed_stripe_count(completed_stripe_count);
     }
     cluster.run_for(4s);
     cluster.set_finishes_tasks(true);
@@ -63,16 +62,27 @@ TEST_F(SlotReportTest, ThreeLostMembersAreNotReplacedBecauseTheirGroupLooksEmpty
   for (const auto& [group, sent] : cluster.get_tasks()) EXPECT_LE(sent.task.destinations_size(), 2);
 }
 
-TEST_F(SlotReportTest, ATaskThatProgressesAtHalfTheMeanRateIsNotRestarted) {
-  start_slow_tasks(7, /*completed_stripe_count=*/8);
-  auto& tasks = *cluster.get_server(7).heartbeat.mutable_started_tasks();
-  ASSERT_FALSE(tasks.empty());
-  for (uint64_t count = 9; count < 16; ++count) {
-    for (auto& progress : tasks) progress.set_completed_stripe_count(count);
+// The other workers end after 8 s, and this one after 14 s.
+TEST_F(SlotReportTest, ATaskThatProgressesAtOverHalfTheMeanRateIsNotRestarted) {
+  cluster.get_server(7).finishes_tasks = false;
+  cluster.get_server(3).is_silent = true;
+  while (cluster.get_tasks().empty()) cluster.run_for(100ms);
+  const auto tasks = cluster.get_tasks();
+  for (uint64_t step = 0; step < 28; ++step) {
+    for (ServerId id = 0; id < 24; ++id) cluster.get_server(id).heartbeat.clear_started_tasks();
+    for (const auto& [group, sent] : tasks) {
+      proto::TaskProgress& progress = *cluster.get_server(sent.worker).heartbeat.add_started_tasks();
+      progress.set_group_id(group);
+      progress.set_task_id(sent.task.task_id());
+      progress.set_stripe_count(16);
+      progress.set_completed_stripe_count(sent.worker == 7 ? step * 16 / 28 : step);
+    }
+    cluster.set_finishes_tasks(step >= 16);
     cluster.run_for(500ms);
   }
-  for (const auto& progress : tasks)
-    EXPECT_EQ(cluster.get_state().get_group(progress.group_id()).state.task_epoch(), progress.task_id());
+  EXPECT_FALSE(cluster.get_tasks().empty());
+  for (const auto& [group, sent] : tasks)
+    EXPECT_EQ(cluster.get_state().get_group(group).state.task_epoch(), sent.task.task_id());
 }
 
 TEST_F(SlotReportTest, AStalledTaskIsRestartedElsewhere) {
