@@ -23,9 +23,7 @@ constexpr double kLateSeconds = 0.5;
 constexpr int kMaxMovesPerGroup = 3;
 // Below this fraction of the mean rate, a worker takes no further work.
 constexpr double kSlowRateRatio = 0.5;
-// Below this one, assistants may not suffice. The worker then gives up a started task, if that saves the given multiple
-// of the time to repeat its completed stripes.
-constexpr double kRestartRateRatio = 1.0 / 3;
+// Such a worker also gives up a started task, if that saves this multiple of the time to repeat its completed stripes.
 constexpr double kRestartGainFactor = 2;
 // Their decoded pieces nearly fill the worker's link: each is 1 byte for the 4.5 that its assistant receives.
 constexpr size_t kAssistantsPerWorker = 4;
@@ -154,7 +152,7 @@ void TaskBalancer::select_moves(const Worker& worker, double target_seconds, con
     QueuedTask& task = tasks_.at(group);
     const double lost_cost = task.has_started ? task.completed_cost + get_stripe_cost() : 0;
     if (delay_seconds <= task.cost / next_rate + kRestartGainFactor * lost_cost / mean_rate_ ||
-        (task.has_started && forecast.rate >= kRestartRateRatio * mean_rate_) ||
+        (task.has_started && forecast.rate >= kSlowRateRatio * mean_rate_) ||
         get_time() < task.move_delay_start + options.report_delay || move_counts_[group] == kMaxMovesPerGroup) {
       continue;
     }

@@ -75,7 +75,7 @@ TEST_F(SlotReportTest, ATaskThatProgressesAtOverHalfTheMeanRateIsNotRestarted) {
       progress.set_group_id(group);
       progress.set_task_id(sent.task.task_id());
       progress.set_stripe_count(16);
-      progress.set_completed_stripe_count(sent.worker == 7 ? step * 16 / 28 : step);
+      progress.set_completed_stripe_count(sent.worker == 7 ? divide_round_up(step * 16, 28) : step);
     }
     cluster.set_finishes_tasks(step >= 16);
     cluster.run_for(500ms);
