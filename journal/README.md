@@ -26,6 +26,7 @@ Many commit hashes in them are not in this repository: the work between `3edd1cc
 - [Rebuilding faster than Reed-Solomon allows](clay.md)
 - [Rebuild speed and reader latency](rebuild-speed.md)
 - [The rebuild worker](rebuild-worker.md)
+- [Ranges, assistants and the balancing of tasks](ranges.md)
 - [Preparing a rebuild during the grace period](rebuild-preparation.md)
 - [The processor cost of a rebuilt piece](piece-cost.md)
 - [The idle cores of a rebuild beside readers](idle-cores.md)
