@@ -11,6 +11,7 @@ Many commit hashes in them are not in this repository: the work between `3edd1cc
 - [Figures of release 0.1.0](figures-0.1.0.md)
 - [Baseline](baseline.md)
 - [Where the main job's time goes](time-breakdown.md)
+- [Measuring a rebuild's waits in the product](wait-accounting.md)
 - [The main job on capped machines](real-bottlenecks.md)
 - [One full-size server](full-server.md)
 - [Projection: 20 PB without the hardware](projection.md)

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "runtime/flow/link_rate.h"
 #include "storage/drive_thread.h"
 
 namespace dcfs::storage {
@@ -21,15 +22,11 @@ Duration sum_stages(const RepairTimes& times) { return std::reduce(times.stages.
 Task<ThreadActivity> sample_thread_activity(DriveThread& thread) {
   ThreadActivity sample{.repairs = RepairClock::get_current().take_times(get_time())};
   const RpcEndpoint& endpoint = thread.cluster.get_endpoint();
-  for (auto index = static_cast<size_t>(TrafficClass::kClientRead); index < kTrafficClassCount; ++index) {
-    const auto traffic_class = static_cast<TrafficClass>(index);
-    const uint64_t received_bytes = endpoint.get_received_payload_bytes(traffic_class);
-    const uint64_t sent_bytes = endpoint.get_sent_payload_bytes(traffic_class);
-    sample.received_bytes += received_bytes;
-    sample.sent_bytes += sent_bytes;
-    if (!is_rebuild_class(traffic_class)) continue;
-    sample.rebuild_received_bytes += received_bytes;
-    sample.rebuild_sent_bytes += sent_bytes;
+  sample.received_bytes = endpoint.get_link().inbound.count_bytes(0);
+  sample.sent_bytes = endpoint.get_link().outbound.count_bytes(0);
+  for (const TrafficClass traffic_class : {TrafficClass::kUrgentRebuild, TrafficClass::kGentleRebuild}) {
+    sample.rebuild_received_bytes += endpoint.get_received_payload_bytes(traffic_class);
+    sample.rebuild_sent_bytes += endpoint.get_sent_payload_bytes(traffic_class);
   }
   for (const auto& [index, state] : thread.drives.get_states()) {
     if (state.drive) sample.drive_busy_times[index] = state.drive->get_store().get_statistics().busy_time;
@@ -113,7 +110,7 @@ void ActivityMeter::record_recent_shares(const WaitSeconds& waits, Duration peri
   if (!is_rebuild_active_ || total_seconds == 0) return;
   for (const double seconds : recent_waits_)
     activity.add_recent_wait_percent(std::lround(100 * seconds / total_seconds));
-  if (recent_bytes_ > 0)
+  if (recent_bytes_ > recent_rebuild_bytes_)
     activity.set_recent_client_percent(std::lround(100 * (1 - recent_rebuild_bytes_ / recent_bytes_)));
 }
 

@@ -73,6 +73,36 @@ Json divide(const Json& numerator, const Json& denominator) {
                                                       : Json(numerator.get<double>() / denominator.get<double>());
 }
 
+// Divides the workers' received bytes by purpose, for each byte of the pieces that they produced.
+Json summarize_repair_traffic(const RideThroughRecord& record) {
+  const Json old_servers = convert_status_to_json(*record.status_before)["servers"];
+  const Json new_servers = convert_status_to_json(*record.status_after)["servers"];
+  const auto sum_increases = [&](const std::string& key) {
+    double sum = 0;
+    for (size_t index = 0; index < std::min(old_servers.size(), new_servers.size()); ++index) {
+      sum += std::max(0.0, new_servers[index]["rebuild_traffic"][key].get<double>() -
+                               old_servers[index]["rebuild_traffic"][key].get<double>());
+    }
+    return sum;
+  };
+  const double produced_bytes = sum_increases("produced_bytes");
+  if (produced_bytes == 0) return {};
+  Json summary;
+  for (const std::string name : {"received", "minimum", "omission", "failure", "abandoned", "late"})
+    summary[name] = sum_increases(name + "_bytes") / produced_bytes;
+  return summary;
+}
+
+// The servers' counters are interpolated across such a gap.
+double find_longest_status_gap(const RideThroughRecord& record) {
+  double seconds = 0;
+  for (size_t index = 1; index < record.statuses.size(); ++index) {
+    const Interval gap{record.statuses[index - 1].time, record.statuses[index].time};
+    if (compute_overlap_fraction(gap, record.rebuild) > 0) seconds = std::max(seconds, gap.get_duration());
+  }
+  return seconds;
+}
+
 Json summarize_rebuild(const RideThroughOptions& options, const RideThroughRecord& record) {
   const RebuildAnalysis analysis = analyze_rebuild(options, record);
   const Json limit = get_limit_seconds(analysis.limit);
@@ -80,6 +110,7 @@ Json summarize_rebuild(const RideThroughOptions& options, const RideThroughRecor
                {"lost_pieces", analysis.lost_piece_count},
                {"read_bytes_per_lost_byte", analysis.read_amplification},
                {"link_bytes_per_lost_byte", analysis.link_amplification},
+               {"bytes_per_produced_byte", summarize_repair_traffic(record)},
                {"limit_seconds", limit},
                {"limit_ratio", divide(record.rebuild.get_duration(), limit)},
                {"survivor_imbalance", {{"server", analysis.server_imbalance}, {"drive", analysis.drive_imbalance}}},
@@ -171,6 +202,7 @@ Json analyze_ride_through(const RideThroughOptions& options, const RideThroughRe
   report["lost_servers"] = record.lost_servers;
   report["false_down_count"] = record.false_down_count;
   report["failed_status_calls"] = record.failed_status_count;
+  report["longest_status_gap_seconds"] = find_longest_status_gap(record);
   report["extra_lost_bytes"] = {{"requested", options.extra_lost_bytes}, {"stored", record.extra_lost_bytes}};
   report["destroyed_servers"] = record.destroyed_servers;
   report["read_back_bytes"] = record.read_back_bytes;
@@ -205,8 +237,15 @@ std::string format_ride_through(const Json& report) {
   if (report["false_down_count"] > 0) {
     text += fmt::format("False alarms   {} live servers were declared down\n", report["false_down_count"].dump());
   }
-  if (report["failed_status_calls"] > 0)
-    text += fmt::format("Manager        {} status calls failed\n", report["failed_status_calls"].dump());
+  if (const Json traffic = report.value("bytes_per_produced_byte", Json()); !traffic.is_null()) {
+    text += "Per decoded byte";
+    for (const auto& part : traffic.items()) text += fmt::format("  {} {}", part.key(), format_number(part.value(), 2));
+    text += '\n';
+  }
+  if (report["failed_status_calls"] > 0) {
+    text += fmt::format("Manager        {} status calls failed; the rebuild had no sample for up to {} s\n",
+                        report["failed_status_calls"].dump(), format_number(report["longest_status_gap_seconds"], 1));
+  }
   const Json& checkpoint = report["checkpoint_seconds"];
   text += fmt::format("Checkpoint     {}: {} s healthy, {} s through the failure, {} s during the rebuild\n",
                       format_size(report["checkpoint_bytes"]), format_number(checkpoint["healthy"], 2),

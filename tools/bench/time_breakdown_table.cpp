@@ -70,7 +70,7 @@ std::string format_phase_activity(const Json& phases) {
   TableRow& header = *rows.insert(rows.begin(), TableRow{"Mean survivor, up to the 90% mark"});
   for (const auto& entry : phases.items()) header.push_back(entry.key());
   return format_table(std::move(rows)) +
-         "\nLinks count piece payloads. server_cpu is in percent of one core, and machine_cpu and steal of all "
+         "\nLinks omit control traffic and TCP. server_cpu is in percent of one core, and machine_cpu and steal of all "
          "cores.\n";
 }
 

@@ -9,7 +9,7 @@ namespace dcfs {
 namespace {
 
 constexpr uint32_t kMajorityPercent = 50;
-// With fewer than one in this many servers at work, their speed decides and not that of the cluster.
+// With at most one in this many servers at work, their speed decides and not that of the cluster.
 constexpr size_t kMinServersPerStraggler = 4;
 
 }  // namespace
@@ -40,7 +40,12 @@ RebuildBottleneck find_rebuild_bottleneck(const proto::GetClusterStatus::Respons
         "links"},
        {waits[Activity::SOURCE_DRIVE] + waits[Activity::OWN_DRIVE], "drives"},
        {waits[Activity::CORE], "cores"}});
-  if (!working_servers.empty() && kMinServersPerStraggler * working_servers.size() <= server_count) {
+  const auto are_few = [&](const auto& servers) { return kMinServersPerStraggler * servers.size() <= server_count; };
+  // When a shared resource is overloaded, drives all over the cluster seem slow.
+  if (!are_few(bottleneck.slow_servers)) bottleneck.slow_servers.clear();
+  // At the start, few servers work because the others have yet to get their tasks.
+  const bool is_past_halfway = 2 * status.rebuild_remaining_bytes() <= status.rebuild_total_bytes();
+  if (!working_servers.empty() && are_few(working_servers) && is_past_halfway) {
     bottleneck.limited_by = "slow_servers";
     bottleneck.slow_servers.insert(bottleneck.slow_servers.end(), working_servers.begin(), working_servers.end());
     std::ranges::sort(bottleneck.slow_servers);

@@ -125,12 +125,12 @@ class RpcEndpoint {
   uint64_t get_received_payload_bytes(TrafficClass traffic_class) const;
   // The part of the received bytes that answered calls which had been cancelled or had timed out.
   uint64_t get_late_payload_bytes(TrafficClass traffic_class) const;
+  NetworkLink& get_link() const;
 
  private:
   friend class RpcService;
   struct State;
 
-  NetworkLink& get_link() const;
   // Fills `response` and returns the response payload.
   Task<Result<Buffer>> call_method(const Address& address, const MethodDescriptor& method,
                                    const google::protobuf::MessageLite& request, BufferChain payload,

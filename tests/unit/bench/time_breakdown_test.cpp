@@ -91,6 +91,7 @@ TEST(RebuildBottleneckTest, NamesTheResourceTheClientsOrTheLastServers) {
     ClusterStatus status;
     status.set_is_rebuild_active(true);
     status.set_rebuild_remaining_bytes(kMiB);
+    status.set_rebuild_total_bytes(10 * kMiB);
     for (ServerId id = 0; id < 12; ++id) {
       auto& server = *status.add_servers();
       server.mutable_record()->set_id(id);
@@ -103,9 +104,16 @@ TEST(RebuildBottleneckTest, NamesTheResourceTheClientsOrTheLastServers) {
   EXPECT_EQ(find_rebuild_bottleneck(make_status(Activity::CORE, 2, 20)).limited_by, "cores");
   EXPECT_EQ(find_rebuild_bottleneck(make_status(Activity::OWN_LINK, 2, 80)).limited_by, "client_load");
   EXPECT_EQ(find_rebuild_bottleneck(make_status(Activity::INVENTORY, 2, 80)).limited_by, std::nullopt);
-  const ClusterStatus status = make_status(Activity::OWN_LINK, 10, 80);
+  ClusterStatus status = make_status(Activity::OWN_LINK, 10, 80);
   EXPECT_EQ(convert_status_to_json(status)["rebuild"]["slow_servers"].dump(), "[10,11]");
   EXPECT_EQ(describe_rebuild(status), "1.00 MiB remaining; limited by slow servers; held up by servers 10, 11");
+
+  status.set_rebuild_remaining_bytes(9 * kMiB);
+  status.mutable_servers(3)->add_drives()->set_is_slow(true);
+  EXPECT_EQ(find_rebuild_bottleneck(status).limited_by, "client_load");
+  EXPECT_EQ(find_rebuild_bottleneck(status).slow_servers, std::vector<ServerId>{3});
+  for (auto& server : *status.mutable_servers()) server.add_drives()->set_is_slow(true);
+  EXPECT_EQ(find_rebuild_bottleneck(status).slow_servers, std::vector<ServerId>());
 }
 
 }  // namespace

@@ -91,6 +91,7 @@ TEST_F(WaitAccountingTest, SlowLinksAreTheCause) {
   const double received_bytes = compute_survivor_mean(&Activity::rebuild_received_bytes);
   EXPECT_GT(received_bytes * kLostServer, 4.4 * status_.rebuilt_bytes());
   EXPECT_LT(received_bytes * kLostServer, 8.1 * status_.rebuilt_bytes());
+  EXPECT_NEAR(compute_survivor_mean(&Activity::sent_bytes), received_bytes, 0.2 * received_bytes);
   EXPECT_NEAR(compute_survivor_mean(&Activity::rebuild_sent_bytes), received_bytes, 0.1 * received_bytes);
 }
 
