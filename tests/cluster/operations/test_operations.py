@@ -132,8 +132,11 @@ def test_a_code_survives_as_many_losses_as_it_has_parity_pieces(prepare_cluster,
     cluster.wait_until_healthy()
     cluster.run_client_command("fsck")
     cluster.destroy_servers(*range(parity_count, 2 * parity_count))
-    check_files(cluster.mount() / "during", 2, 33 * MIB)
-    wait_until(lambda: cluster.get_status()["health"] == "critical")
+    # The urgent rebuild can end before the reads do.
+    with ThreadPoolExecutor() as executor:
+        critical_health = executor.submit(wait_until, lambda: cluster.get_status()["health"] == "critical")
+        check_files(cluster.mount() / "during", 2, 33 * MIB)
+        critical_health.result()
 
 
 def test_parity_can_be_raised_on_a_running_cluster_that_is_large_enough(prepare_cluster):
