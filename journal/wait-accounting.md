@@ -45,5 +45,7 @@ Each is one run. Those with real processes had four cores of a machine whose loa
 - **Baseline.** The first transfers open connections and teach the pacers the rates, so a warm-up checkpoint and restore precede it. The report gives the p99 of each half of the baseline.
 - **Polls.** The status of 240 servers with four drives was fetched every 77 ms, from a leader with a link of 8 MiB/s. Polls now take at most 2% of `--network-bandwidth`.
 - **Filling.** The run on 240 machines asked for 10 GiB on the lost server, and got 6.91. Writers omit a member that seems slow, which is the likely cause.
-  The benchmark now measures what the server has stored, and writes the remainder in up to eight rounds.
+  The benchmark now measures what the server has stored, and writes the remainder in up to eight rounds. Uncapped rehearsals with 12 and 48 servers needed one.
+  With only that server's link capped at 4 MiB/s, all eight stored 44 of 96 MiB, and wrote 7 times the data. The report shows such a shortfall.
+  The cure is a filler that never omits a member, as background copies do, which the client has no option for.
 - **Failed status calls** are counted instead of ending the run. A rehearsal with 48 servers on four busy cores had 11.
