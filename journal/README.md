@@ -14,6 +14,7 @@ Many commit hashes in them are not in this repository: the work between `3edd1cc
 - [Measuring a rebuild's waits in the product](wait-accounting.md)
 - [The main job on capped machines](real-bottlenecks.md)
 - [One full-size server](full-server.md)
+- [A fair mode for the full-server benchmark](fair-benchmark.md)
 - [Projection: 20 PB without the hardware](projection.md)
 - [The main job with 4,096 writer processes on separate machines](many-writers.md)
 - [A fair main job on 120 to 1,000 servers](fair-large-runs.md)

@@ -55,6 +55,8 @@ class BlockDevice {
   virtual Task<Status> undo_writes_after_truncation() { co_return Status(); }
   // Extends a regular file that is shorter than the `create_size` of open_block_device(), as after a truncation.
   virtual Status restore_size() { return {}; }
+  // The contents of a device that is in memory, or else an empty buffer. A read() into its own range copies nothing.
+  virtual Buffer get_mapped_contents() const { return {}; }
 };
 
 enum class FileAllocation {

@@ -39,6 +39,14 @@ Task<Status> run_concurrently(std::vector<Task<Status>> tasks) {
 Task<Result<BufferChain>> ScheduledDevice::read_scattered(ExtentList extents, IoOrigin origin) {
   const double gap_bytes = scheduler_.get_peak_read_bandwidth() * to_seconds(kOperationCost);
   const ExtentList spans = fill_gaps(extents, static_cast<uint64_t>(gap_bytes) / kBlockSize);
+  if (const Buffer contents = device_.get_mapped_contents(); !contents.empty()) {
+    DCFS_CO_RETURN_IF_ERROR(co_await transfer(spans, origin, IoScheduler::Direction::kRead,
+                                              [this, contents](uint64_t device_offset, uint64_t, uint64_t length) {
+                                                return device_.read(device_offset,
+                                                                    contents.slice(device_offset, length));
+                                              }));
+    co_return drop_gaps({{0, get_block_count()}}, contents, extents);
+  }
   const Buffer blocks = Buffer::allocate(count_blocks(spans) * kBlockSize);
   DCFS_CO_RETURN_IF_ERROR(co_await read(spans, blocks, origin));
   co_return spans.size() == extents.size() ? BufferChain{blocks} : drop_gaps(spans, blocks, extents);

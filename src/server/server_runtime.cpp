@@ -63,9 +63,8 @@ void ServerRuntime::Listener::close() {
   });
 }
 
-Status ServerRuntime::Listener::listen(const ServerConfig& config, const Credential& credential, const Address& address,
-                                       uint64_t bandwidth, size_t thread_count) {
-  const auto create_transport = [&] { return create_tcp_transport(credential, config.encrypt_piece_traffic); };
+Status ServerRuntime::Listener::listen(const std::function<std::unique_ptr<Transport>()>& create_transport,
+                                       const Address& address, uint64_t bandwidth, size_t thread_count) {
   std::vector<EndpointGroup::Thread> other_threads;
   while (other_threads.size() + 1 < thread_count) {
     other_threads.push_back({&other_loops.emplace_back(thread_name), create_transport});
@@ -80,18 +79,21 @@ Status ServerRuntime::Listener::listen(const ServerConfig& config, const Credent
   return status;
 }
 
-Result<std::unique_ptr<ServerRuntime>> ServerRuntime::start(const ServerConfig& config) {
+Result<std::unique_ptr<ServerRuntime>> ServerRuntime::start(const ServerConfig& config, ServerDevices devices) {
   DCFS_ASSIGN_OR_RETURN(const Credential credential, Credential::load(config.credential));
   if (credential.get_role() != Role::kServer) {
     return make_error(ErrorCode::kPermissionDenied, "{} is not a server credential", config.credential.string());
   }
   // Otherwise it would report all of its drives as failed, and they would be rebuilt without a grace period.
   DCFS_RETURN_IF_ERROR(drive::check_io_uring_support());
-  std::unique_ptr<ServerRuntime> server(new ServerRuntime());
+  std::unique_ptr<ServerRuntime> server(new ServerRuntime(std::move(devices)));
+  const auto create_transport = [&] {
+    return server->devices_.create_transport(credential, config.encrypt_piece_traffic);
+  };
   server->control_.loop.run_function(raise_thread_priority);
   DCFS_RETURN_IF_ERROR(
-      server->control_.listen(config, credential, config.listen_address, /*bandwidth=*/0, /*thread_count=*/1));
-  DCFS_RETURN_IF_ERROR(server->data_.listen(config, credential, config.listen_data_address, config.network_bandwidth,
+      server->control_.listen(create_transport, config.listen_address, /*bandwidth=*/0, /*thread_count=*/1));
+  DCFS_RETURN_IF_ERROR(server->data_.listen(create_transport, config.listen_data_address, config.network_bandwidth,
                                             config.data_thread_count));
   DCFS_ASSIGN_OR_RETURN(server->directory_lock_, claim_directory(config, credential.get_cluster_id()));
   DCFS_RETURN_IF_ERROR(server->start_control_services(config));
@@ -141,8 +143,9 @@ Status ServerRuntime::start_data_services(const ServerConfig& config, const Clus
   const FileAllocation allocation = config.has_sparse_drive_files ? FileAllocation::kSparse : FileAllocation::kFull;
   for (const std::string& path : config.drives) {
     DCFS_RETURN_IF_ERROR(drive::check_file_system_type(path));
-    options.drives.push_back(
-        {path, [path, size = config.drive_size, allocation] { return open_block_device(path, size, allocation); }});
+    options.drives.push_back({path, [this, path, size = config.drive_size, allocation] {
+                                return devices_.open_drive(path, size, allocation);
+                              }});
   }
   DCFS_ASSIGN_OR_RETURN(data_services_,
                         data_.loop.run_task([&] { return DataServices::start(*data_.endpoints, std::move(options)); }));

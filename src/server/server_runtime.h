@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "common/files.h"
+#include "drive/block_device.h"
 #include "runtime/async/event_loop.h"
 #include "server/control_services.h"
 #include "server/data_services.h"
@@ -14,11 +15,17 @@ namespace dcfs {
 // Returns the release of this program and the newest formats that it supports, as its servers report them.
 std::string get_server_version();
 
+// How a server reaches the network and its drives. A benchmark can replace them with models.
+struct ServerDevices {
+  std::function<decltype(create_tcp_transport)> create_transport = create_tcp_transport;
+  std::function<decltype(open_block_device)> open_drive = open_block_device;
+};
+
 // A server in a real process: one thread for the control services and one or more for the data services.
 class ServerRuntime {
  public:
   // Takes the ports before it touches the directory or a drive.
-  static Result<std::unique_ptr<ServerRuntime>> start(const ServerConfig& config);
+  static Result<std::unique_ptr<ServerRuntime>> start(const ServerConfig& config, ServerDevices devices = {});
   ~ServerRuntime();
 
   // Applies the bandwidths of `config`.
@@ -33,8 +40,8 @@ class ServerRuntime {
     // Releases the address. The threads go on.
     void close();
     // Starts `thread_count` - 1 further loops.
-    Status listen(const ServerConfig& config, const Credential& credential, const Address& address, uint64_t bandwidth,
-                  size_t thread_count);
+    Status listen(const std::function<std::unique_ptr<Transport>()>& create_transport, const Address& address,
+                  uint64_t bandwidth, size_t thread_count);
 
     const std::string thread_name;
     EventLoop loop{thread_name};
@@ -44,11 +51,12 @@ class ServerRuntime {
     std::unique_ptr<EndpointGroup> endpoints;
   };
 
-  ServerRuntime() = default;
+  explicit ServerRuntime(ServerDevices devices) : devices_(std::move(devices)) {}
 
   Status start_control_services(const ServerConfig& config);
   Status start_data_services(const ServerConfig& config, const ClusterId& cluster_id);
 
+  const ServerDevices devices_;
   UniqueDescriptor directory_lock_;
   Listener control_{"dcfs-control"};
   Listener data_{"dcfs-data"};

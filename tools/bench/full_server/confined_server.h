@@ -17,16 +17,17 @@ CoreList list_available_cores();
 // `thread` 0 is the calling one. Threads and processes that it starts later inherit the cores.
 Status set_thread_cores(pid_t thread, const CoreList& cores);
 
-// An unmodified `dcfs server` process on its own cores. Destruction kills it.
+// A server process on its own cores. Destruction kills it.
 //
-// With drive files in memory, io_uring's kernel workers copy the bytes that a flash drive transfers by DMA. They stand
-// for the drives, so they run on `device_cores`, and their time is reported separately.
+// With drive files in memory, io_uring's kernel workers copy the bytes that a flash drive transfers by DMA. They and
+// the threads of model drives stand for the drives, so they run on `device_cores`, and their time is reported
+// separately.
 class ConfinedServer {
  public:
   struct Usage {
     double cpu_seconds = 0;
     double device_cpu_seconds = 0;
-    uint64_t max_resident_size = 0;
+    uint64_t max_resident_size = 0;  // Without model drives.
     uint64_t descriptor_count = 0;
   };
 
@@ -42,6 +43,7 @@ class ConfinedServer {
   explicit ConfinedServer(ProcessIdentity process) : process_(process) {}
 
   ProcessIdentity process_;
+  uint64_t model_drive_bytes_ = 0;
   std::jthread worker_mover_;
 };
 

@@ -203,6 +203,9 @@ Result<Record> run_benchmark(const FullServerOptions& options) {
   DCFS_RETURN_IF_ERROR(validate_options(options));
   DCFS_ASSIGN_OR_RETURN(const CorePartition cores, partition_cores(options));
   DCFS_RETURN_IF_ERROR(set_thread_cores(0, cores.others));
+  if (options.mode == FullServerMode::kFair) {
+    BackgroundProcess::set_executable_path(std::filesystem::read_symlink("/proc/self/exe"));
+  }
   RunState run;
   DCFS_ASSIGN_OR_RETURN(const std::filesystem::path directory, create_scratch_directory(options.directory));
   const client::ScopeExit directory_deletion([&] { run.record(delete_tree(directory)); });

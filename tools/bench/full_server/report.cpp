@@ -50,7 +50,10 @@ Json analyze_phase(const FullServerOptions& options, const Record& record, const
 Json analyze_record(const FullServerOptions& options, const Record& record) {
   const Json healthy = analyze_phase(options, record, record.healthy);
   const Json rebuild = analyze_phase(options, record, record.rebuild);
-  Json report{{"cores", options.core_count},
+  Json report{{"mode", options.mode == FullServerMode::kFair ? "fair" : "relay"},
+              {"task_stripes", options.stripes_per_task},
+              {"paced_gb_per_second", options.rebuild_rate > 0 ? Json(options.rebuild_rate / kBytesPerGb) : Json()},
+              {"cores", options.core_count},
               {"drives", options.drive_count},
               {"survivors", options.server_count - 1},
               {"phases", {{"healthy", healthy}, {"rebuild", rebuild}}},
@@ -59,6 +62,7 @@ Json analyze_record(const FullServerOptions& options, const Record& record) {
               {"is_load_generator_saturated", rebuild["reader_core_utilization"] > kMaxReaderCoreUtilization ||
                                                   rebuild["peer_core_utilization"] > kMaxPeerCoreUtilization},
               {"p99_ratio", nullptr},
+              {"p99_increase_ms", nullptr},
               {"cpu_seconds_per_rebuilt_gb", nullptr},
               {"cpu_seconds_per_rebuilt_gb_with_device", nullptr},
               {"projected_seconds_for_100_tb", nullptr}};
@@ -67,6 +71,7 @@ Json analyze_record(const FullServerOptions& options, const Record& record) {
   const Json& rebuild_p99 = rebuild["read_latency"]["p99_ms"];
   if (!healthy_p99.is_null() && !rebuild_p99.is_null()) {
     report["p99_ratio"] = rebuild_p99.get<double>() / healthy_p99.get<double>();
+    report["p99_increase_ms"] = rebuild_p99.get<double>() - healthy_p99.get<double>();
   }
   if (const double rate = rebuild["rebuilt_gb_per_second"]; rate > 0) {
     const auto get_cost = [&](const char* key) {
@@ -86,8 +91,13 @@ std::string format_full_server(const Json& report) {
     return value.is_null() ? "-" : fmt::format("{:.2f}", value.get<double>());
   };
   constexpr std::string_view kRow = "{:<11}{:>10}{:>8}{:>8}{:>14}{:>14}{:>14}{:>14}{:>12}\n";
-  std::string text =
-      fmt::format("One server with {} drives on {} cores\n\n", report["drives"].dump(), report["cores"].dump());
+  std::string text = fmt::format("One server with {} drives on {} cores, in {} mode, with tasks of {} stripes\n",
+                                 report["drives"].dump(), report["cores"].dump(), report["mode"].get<std::string>(),
+                                 report["task_stripes"].dump());
+  if (const Json& rate = report["paced_gb_per_second"]; !rate.is_null()) {
+    text += fmt::format("The rebuild is paced at {} GB/s\n", format_number(rate));
+  }
+  text += "\n";
   text += fmt::format(kRow, "Phase", "Read GB/s", "p50 ms", "p99 ms", "Rebuilt GB/s", "Written GB/s", "Server cores",
                       "Device cores", "Load cores");
   for (const auto& [name, phase] : report["phases"].items()) {
@@ -98,12 +108,13 @@ std::string format_full_server(const Json& report) {
                         format_number(phase["load_cores"]));
   }
   return text + fmt::format(
-                    "\nReader p99, rebuild over healthy:        {}\n"
+                    "\nReader p99, rebuild over healthy:        {}, or {} ms more\n"
                     "CPU-s per rebuilt GB, beyond the reads:  {}, or {} with the device cores\n"
                     "Load generator's utilization:            {} for readers, {} for peers and devices{}\n"
                     "Peak memory of the server:               {}\n"
                     "Projection: {} such survivors rebuild 100 TB in {} s.\n",
-                    format_number(report["p99_ratio"]), format_number(report["cpu_seconds_per_rebuilt_gb"]),
+                    format_number(report["p99_ratio"]), format_number(report["p99_increase_ms"]),
+                    format_number(report["cpu_seconds_per_rebuilt_gb"]),
                     format_number(report["cpu_seconds_per_rebuilt_gb_with_device"]),
                     format_number(report["phases"]["rebuild"]["reader_core_utilization"]),
                     format_number(report["phases"]["rebuild"]["peer_core_utilization"]),

@@ -1,7 +1,6 @@
 #include "bench/full_server/scenario.h"
 
 #include "bench/data_pattern.h"
-#include "proto/storage.pb.h"
 
 namespace dcfs::bench::full_server {
 namespace {
@@ -14,7 +13,23 @@ proto::Stripe make_stripe(GroupId group, StripeId id) {
   return stripe;
 }
 
+Location get_location(DataKind kind, uint32_t drive_index, uint32_t slot, uint32_t drive_count) {
+  static_assert(kRealServer == 0, "the drives of the real server have the first ids");
+  return {1 + drive_index, 1 + (static_cast<uint32_t>(kind) * drive_count + drive_index) * kGroupWidth + slot, slot};
+}
+
 }  // namespace
+
+Location find_dataset_piece(StripeId stripe, uint32_t slot, uint32_t drive_count) {
+  const uint64_t piece_number = stripe * kGroupWidth + kLayout.get_piece_index(stripe, slot);
+  return get_location(DataKind::kDataset, piece_number % drive_count, slot, drive_count);
+}
+
+void redirect_to_dataset(proto::ReadPiece::Request& request, uint32_t drive_count) {
+  const Location location = find_dataset_piece(request.stripe_id(), request.slot(), drive_count);
+  request.set_drive_id(location.drive);
+  request.set_group_id(location.group);
+}
 
 Scenario::Scenario(const FullServerOptions& benchmark_options, RunState& run_state, Credential server_credential)
     : options(benchmark_options), run(run_state), credential(std::move(server_credential)) {
@@ -38,22 +53,13 @@ Address Scenario::get_data_address(ServerId server) const {
   return fmt::format("127.0.0.1:{}", options.base_port + 2 + server);
 }
 
-Location Scenario::get_location(DataKind kind, uint32_t drive_index, uint32_t slot) const {
-  const GroupId group = 1 + (static_cast<uint32_t>(kind) * options.drive_count + drive_index) * kGroupWidth + slot;
-  return {get_drive_id(kRealServer, drive_index), group, slot};
-}
-
 std::vector<Location> Scenario::list_locations(DataKind kind) const {
   std::vector<Location> locations;
   for (uint32_t slot = 0; slot < kGroupWidth; ++slot) {
-    for (uint32_t index = 0; index < options.drive_count; ++index) locations.push_back(get_location(kind, index, slot));
+    for (uint32_t index = 0; index < options.drive_count; ++index)
+      locations.push_back(get_location(kind, index, slot, options.drive_count));
   }
   return locations;
-}
-
-Location Scenario::find_dataset_piece(StripeId stripe, uint32_t slot) const {
-  const uint64_t piece_number = stripe * kGroupWidth + kLayout.get_piece_index(stripe, slot);
-  return get_location(DataKind::kDataset, piece_number % options.drive_count, slot);
 }
 
 Task<Status> Scenario::write_piece(RpcEndpoint& endpoint, Location location, StripeId stripe) const {

@@ -5,6 +5,7 @@
 #include "bench/full_server/full_server.h"
 #include "bench/run_state.h"
 #include "codec/stripe_codec.h"
+#include "proto/storage.pb.h"
 #include "runtime/rpc/rpc.h"
 
 namespace dcfs::bench::full_server {
@@ -27,6 +28,11 @@ struct Location {
 // Each kind of stored data has one group for each combination of a drive of the real server and a slot.
 enum class DataKind { kDataset, kCheckpoint };
 
+// The dataset has one copy of every piece, spread evenly over the drives.
+Location find_dataset_piece(StripeId stripe, uint32_t slot, uint32_t drive_count);
+// Turns a read of a synthetic server's piece into a read of the same piece in the dataset.
+void redirect_to_dataset(proto::ReadPiece::Request& request, uint32_t drive_count);
+
 // The ids, the addresses and the data that all parts of the benchmark agree on. Immutable, and so thread-safe.
 //
 // Every group has the same stripes, with the ids 1 to `stripes_per_task`, so they are encoded only once.
@@ -41,8 +47,6 @@ class Scenario {
   DriveId get_drive_id(ServerId server, uint32_t index) const { return 1 + server * options.drive_count + index; }
 
   std::vector<Location> list_locations(DataKind kind) const;
-  // The dataset has one copy of every piece, spread evenly over the drives.
-  Location find_dataset_piece(StripeId stripe, uint32_t slot) const;
 
   // These call the real server.
   Task<Status> write_piece(RpcEndpoint& endpoint, Location location, StripeId stripe) const;
@@ -57,8 +61,6 @@ class Scenario {
   const Credential credential;
 
  private:
-  Location get_location(DataKind kind, uint32_t drive_index, uint32_t slot) const;
-
   std::vector<std::vector<PieceRange>> pieces_;  // By stripe id - 1, then by piece index.
 };
 

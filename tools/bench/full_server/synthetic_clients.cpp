@@ -29,7 +29,7 @@ Task<> SyntheticClients::store_dataset() {
     scope.spawn([this, slot]() -> Task<> {
       RpcEndpoint& endpoint = choose_endpoint();
       for (StripeId stripe = 1; stripe <= scenario_.options.stripes_per_task && !scenario_.run.is_aborted(); ++stripe) {
-        const Location location = scenario_.find_dataset_piece(stripe, slot);
+        const Location location = find_dataset_piece(stripe, slot, scenario_.options.drive_count);
         scenario_.run.record(co_await scenario_.write_piece(endpoint, location, stripe));
       }
     });
@@ -78,7 +78,7 @@ Task<> SyntheticClients::issue_reads(double reads_per_second) {
     const BlockSpan span{static_cast<uint32_t>(random_() % (kLayout.piece_size / length)) * length, length};
     Semaphore::Permit permit = co_await read_permits_.acquire();
     scope_.spawn([this, time, stripe, slot, span, permit = std::move(permit)]() -> Task<> {
-      const Location location = scenario_.find_dataset_piece(stripe, slot);
+      const Location location = find_dataset_piece(stripe, slot, scenario_.options.drive_count);
       record_request(time, co_await scenario_.read_and_verify(choose_endpoint(), location, stripe, span,
                                                               TrafficClass::kClientRead));
     });

@@ -174,7 +174,18 @@ proto::GroupRecord SyntheticManager::make_group(const Location& location) {
   return group;
 }
 
+Task<> SyntheticManager::wait_for_start_time() {
+  const FullServerOptions& options = scenario_.options;
+  if (options.rebuild_rate == 0) co_return;
+  const std::chrono::duration<double> interval(1.0 * options.stripes_per_task * kLayout.piece_size /
+                                               options.rebuild_rate);
+  const TimePoint start_time = std::max(next_start_time_, get_time());
+  next_start_time_ = start_time + std::chrono::ceil<Duration>(interval);
+  co_await sleep_until(start_time);
+}
+
 Task<Status> SyntheticManager::run_task(DriveId destination) {
+  co_await wait_for_start_time();
   const uint32_t stripe_count = scenario_.options.stripes_per_task;
   const auto id = static_cast<GroupId>(map_.get_groups().get_group_count() + 1);
   const auto slot = static_cast<uint32_t>(random_() % kGroupWidth);

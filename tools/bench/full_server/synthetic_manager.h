@@ -44,6 +44,8 @@ class SyntheticManager {
   void publish_group(proto::GroupRecord group);
   // The other members are random drives of different synthetic servers.
   proto::GroupRecord make_group(const Location& location);
+  // Keeps to the option `rebuild_rate`.
+  Task<> wait_for_start_time();
   Task<Status> run_task(DriveId destination);
 
   const Scenario& scenario_;
@@ -52,6 +54,7 @@ class SyntheticManager {
   Condition map_changed_;
   Condition heartbeat_received_;
   std::map<GroupId, RunningTask> tasks_;
+  TimePoint next_start_time_;
   uint64_t rebuilt_stripe_count_ = 0;
   uint64_t verified_task_count_ = 0;
   std::unique_ptr<Transport> transport_;

@@ -9,9 +9,7 @@ namespace {
 
 Task<Result<proto::ReadPiece::Response>> read_piece(const Scenario* scenario, RpcEndpoint* endpoint,
                                                     proto::ReadPiece::Request request, CallContext& context) {
-  const Location location = scenario->find_dataset_piece(request.stripe_id(), request.slot());
-  request.set_drive_id(location.drive);
-  request.set_group_id(location.group);
+  redirect_to_dataset(request, scenario->options.drive_count);
   auto reply = co_await endpoint->call_with_payload<proto::ReadPiece>(
       scenario->get_data_address(kRealServer), std::move(request), {}, {kCallTimeout, context.traffic_class});
   if (reply.get_code() != ErrorCode::kOverloaded) scenario->run.record(reply.get_status());

@@ -11,7 +11,7 @@ namespace dcfs::bench::full_server {
 //
 // All survivors do the same work, so the real server must supply as much as it fetches. A synthetic server therefore
 // answers a read by making the same read of the real server's dataset. It is then as slow as a real source under the
-// same load, and the real server's worker verifies every supplied byte.
+// same load, and the real server's worker verifies every supplied byte. In the fair mode, those reads bypass it.
 class SyntheticServers {
  public:
   explicit SyntheticServers(const Scenario& scenario);
