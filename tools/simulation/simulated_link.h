@@ -20,6 +20,10 @@ class SimulatedLink {
   void count_bytes(uint64_t byte_count) { total_bytes_ += byte_count; }
   uint64_t get_total_bytes() const { return total_bytes_; }
 
+  // The packets that the link carries before `time` pass between it and its host only then.
+  void set_hold_end_time(TimePoint time) { hold_end_time_ = time; }
+  TimePoint get_hold_end_time() const { return hold_end_time_; }
+
   // A flow is a connection that has packets in the queue.
   void add_flow() { ++flow_count_; }
   void remove_flow() { --flow_count_; }
@@ -39,6 +43,7 @@ class SimulatedLink {
   uint64_t total_bytes_ = 0;
   uint64_t flow_count_ = 0;
   TimePoint idle_time_;  // When the queue becomes empty.
+  TimePoint hold_end_time_;
 };
 
 }  // namespace dcfs

@@ -10,6 +10,7 @@ constexpr Duration kMaxBackoffTimeout = 120s;
 // About the initial window of TCP.
 constexpr uint64_t kMaxPacketSize = 16 * kKiB;
 constexpr uint64_t kSegmentHeaderSize = 100;
+constexpr uint64_t kInitialCongestionWindow = 10 * uint64_t{1448};
 
 }  // namespace
 
@@ -27,6 +28,11 @@ void SimulatedNetwork::set_link_capacity(const std::string& host, LinkCapacity c
   output_links_[host].set_capacity(capacity);
   if (capacity.inbound_bandwidth > 0) capacity.bandwidth = capacity.inbound_bandwidth;
   input_links_[host].set_capacity(capacity);
+}
+
+void SimulatedNetwork::hold_packets(const std::string& host, Duration duration) {
+  output_links_[host].set_hold_end_time(simulator_.get_time() + duration);
+  input_links_[host].set_hold_end_time(simulator_.get_time() + duration);
 }
 
 void SimulatedNetwork::set_link_blocked(const std::string& source, const std::string& destination, bool is_blocked) {
@@ -74,6 +80,7 @@ void SimulatedNetwork::send_segment(SimulatedPipe& pipe, std::optional<Frame> fr
   const uint64_t start_offset = pipe.untransmitted_count > 0 ? pipe.segments.back().end_offset : pipe.enqueued_offset;
   pipe.buffered_bytes += size;
   if (pipe.source.host != pipe.destination.host) pipe.links.back()->count_bytes(kSegmentHeaderSize + size);
+  if (has_slow_start_) send_time += run_slow_start(pipe, kSegmentHeaderSize + size, send_time);
   pipe.segments.push_back({std::move(frame), send_time});
   const bool is_limited =
       std::ranges::any_of(pipe.links, &SimulatedLink::is_limited) && pipe.source.host != pipe.destination.host;
@@ -125,6 +132,18 @@ Duration SimulatedNetwork::draw_delay(const std::string& from_host, const std::s
   return delay;
 }
 
+Duration SimulatedNetwork::run_slow_start(SimulatedPipe& pipe, uint64_t size, TimePoint send_time) {
+  if (send_time - std::exchange(pipe.last_send_time, send_time) > kFirstRetransmissionTimeout)
+    pipe.congestion_window = kInitialCongestionWindow;
+  Duration wait{};
+  for (; size > pipe.congestion_window; pipe.congestion_window *= 2) {
+    size -= pipe.congestion_window;
+    wait += draw_delay(pipe.source.host, pipe.destination.host) + draw_delay(pipe.destination.host, pipe.source.host);
+  }
+  if (wait > 0s) pipe.congestion_window += size;
+  return wait;
+}
+
 void SimulatedNetwork::enqueue_packets(SimulatedPipe& pipe) {
   const TimePoint now = simulator_.get_time();
   if (pipe.untransmitted_count == 0 || pipe.is_reset || now < pipe.retransmission_time) return;
@@ -165,8 +184,10 @@ void SimulatedNetwork::complete_packet(SimulatedPipe& pipe, uint64_t packet_size
 }
 
 void SimulatedNetwork::propagate_segment(SimulatedPipe& pipe, SimulatedPipe::Segment& segment) {
+  const auto [output, input] = pipe.links;
+  const TimePoint departure_time = std::max({simulator_.get_time(), segment.send_time, output->get_hold_end_time()});
   segment.arrival_time =
-      std::max(simulator_.get_time(), segment.send_time) + draw_delay(pipe.source.host, pipe.destination.host);
+      std::max(departure_time + draw_delay(pipe.source.host, pipe.destination.host), input->get_hold_end_time());
   schedule_delivery(pipe, segment.arrival_time);
 }
 

@@ -41,6 +41,8 @@ struct SimulatedPipe : ListHook, std::enable_shared_from_this<SimulatedPipe> {
   uint64_t transmitted_offset = 0;           // The bytes before it have left them.
   TimePoint retransmission_time;             // Of a packet that a full queue dropped.
   std::optional<TimePoint> first_loss_time;  // Set while the sender backs off for a blocked link.
+  uint64_t congestion_window = 0;            // In bytes.
+  TimePoint last_send_time;
   size_t buffered_bytes = 0;
   bool has_unread_packet = false;  // Of a segment that has not arrived whole.
   bool is_reset = false;
@@ -56,6 +58,8 @@ class SimulatedNetwork {
   void set_host_conditions(const std::string& host, HostConditions conditions);
   void set_link_capacity(const std::string& host, LinkCapacity capacity);
   uint64_t get_received_bytes(const std::string& host) { return input_links_[host].get_total_bytes(); }
+  void hold_packets(const std::string& host, Duration duration);
+  void enable_slow_start() { has_slow_start_ = true; }
   // `source` and `destination` are hosts, or a host and a listener's address.
   void set_link_blocked(const std::string& source, const std::string& destination, bool is_blocked);
   void set_connects_blocked(const Address& address, bool is_blocked);
@@ -77,6 +81,8 @@ class SimulatedNetwork {
 
  private:
   Duration draw_delay(const std::string& from_host, const std::string& to_host);
+  // Returns how long the last of `size` bytes waits for the congestion window of `pipe`, which grows meanwhile.
+  Duration run_slow_start(SimulatedPipe& pipe, uint64_t size, TimePoint send_time);
   void enqueue_packets(SimulatedPipe& pipe);
   void complete_packet(SimulatedPipe& pipe, uint64_t packet_size);
   void propagate_segment(SimulatedPipe& pipe, SimulatedPipe::Segment& segment);
@@ -94,6 +100,7 @@ class SimulatedNetwork {
   std::map<std::string, SimulatedLink> output_links_;  // By host.
   std::map<std::string, SimulatedLink> input_links_;
   bool has_retransmission_backoff_ = false;
+  bool has_slow_start_ = false;
   Condition links_changed_;
   IntrusiveList<SimulatedPipe> pipes_;
   std::map<Address, SimulatedListener*> listeners_;

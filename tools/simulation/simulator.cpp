@@ -53,6 +53,10 @@ void Simulator::set_link_capacity(const std::string& host, LinkCapacity capacity
   network_->set_link_capacity(host, capacity);
 }
 
+void Simulator::hold_packets(const std::string& host, Duration duration) { network_->hold_packets(host, duration); }
+
+void Simulator::enable_slow_start() { network_->enable_slow_start(); }
+
 void Simulator::set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked) {
   network_->set_link_blocked(from_host, to_host, is_blocked);
 }
