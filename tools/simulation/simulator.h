@@ -139,7 +139,8 @@ class Simulator {
   void set_link_capacity(const std::string& host, LinkCapacity capacity);
   // Returns the bytes of the frames, with their headers, that were sent to `host`.
   uint64_t get_received_bytes(const std::string& host) const;
-  // Like a virtual machine whose processors are stolen: for `duration`, the kernel of `host` neither sends nor receives.
+  // Like a virtual machine whose processors are stolen: for `duration`, the kernel of `host` neither sends nor
+  // receives.
   void hold_packets(const std::string& host, Duration duration);
   // As in TCP, a connection that is new or has been idle then needs several round trips for a large frame.
   void enable_slow_start();

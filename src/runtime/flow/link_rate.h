@@ -36,10 +36,13 @@ class LinkRate {
   void record_arrival(uint64_t byte_count, TimePoint offer_time, TimePoint now);
   // If the sample shows a queue, the link counts as busy until that has drained.
   void record_sample(const LinkEstimator::Sample& sample, TimePoint now);
+  // See LinkEstimator.
+  Duration estimate_hidden_delay(Duration lowest_round_trip_time, TimePoint now);
 
  private:
-  bool has_seen_queue() const { return drain_end_time_ != TimePoint(); }
   Duration get_max_backlog() const;
+  // Discards the idle time that cannot be saved up. While bytes wait, it means that their thread did not run.
+  void skip_stall(TimePoint now);
   void add_busy_time(Duration duration, TimePoint now);
 
   std::atomic<uint64_t> total_bytes_ = 0;

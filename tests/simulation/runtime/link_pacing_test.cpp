@@ -19,9 +19,10 @@ constexpr size_t kRepairsPerServer = 6;
 struct Host {
   Host(Simulator& simulator, const std::string& name) : process(simulator.create_process(name)), address(name + ":1") {
     process.run_function([&] {
-      transport = process.create_transport(Role::kServer);
+      const bool is_client = name.starts_with("client");
+      transport = process.create_transport(is_client ? Role::kClient : Role::kServer);
       endpoint.emplace(*transport);
-      if (name == "client") return;
+      if (is_client) return;
       EXPECT_TRUE(endpoint->listen(address).is_ok());
       // The request is the size of the response's payload.
       service.emplace(*endpoint).add_method<Echo>(
@@ -111,6 +112,35 @@ class LinkPacingTest : public testing::Test {
     for (Host& server : servers_) start_streams(server, kRepairsPerServer, traffic_class, 0, kMiB / 2);
   }
 
+  // The clients start one after another, and each has one stream.
+  void start_new_clients(size_t count, Duration interval, TrafficClass traffic_class, size_t request_size,
+                         size_t response_size) {
+    for (size_t index = 0; index < count; ++index) {
+      Host& host = new_clients_.emplace_back(simulator_, fmt::format("client{}", new_clients_.size()));
+      spawn_task(host, [=, this, &host]() -> Task<> {
+        co_await sleep_for(static_cast<int>(index) * interval);
+        while (true) co_await call_servers(host, kSourcesPerRepair, traffic_class, request_size, response_size);
+      });
+    }
+  }
+
+  // Stops the process and the kernel of `host` for `fraction` of the time, in random periods.
+  void steal_processors(Host& host, double fraction) {
+    const auto draw_duration = [this](double mean) {
+      return std::chrono::ceil<Duration>(std::exponential_distribution(1 / mean)(simulator_.get_random()) * 5ms);
+    };
+    const TimePoint start_time = simulator_.get_time() + draw_duration((1 - fraction) / fraction);
+    const Duration duration = draw_duration(1);
+    simulator_.schedule_event(start_time, [=, this, &host] {
+      host.process.pause();
+      simulator_.hold_packets(host.process.get_host(), duration);
+    });
+    simulator_.schedule_event(start_time + duration, [=, this, &host] {
+      host.process.resume();
+      steal_processors(host, fraction);
+    });
+  }
+
   static void spawn_task(Host& host, std::function<Task<>()> function) {
     host.process.run_function([&] { host.scope.spawn(std::move(function)); });
   }
@@ -122,6 +152,7 @@ class LinkPacingTest : public testing::Test {
         const auto traffic_class = static_cast<TrafficClass>(index);
         uint64_t bytes = client_.endpoint->get_received_payload_bytes(traffic_class);
         for (const Host& server : servers_) bytes += server.endpoint->get_received_payload_bytes(traffic_class);
+        for (const Host& client : new_clients_) bytes += client.endpoint->get_received_payload_bytes(traffic_class);
         result.shares[index] +=
             sign * static_cast<double>(bytes) / static_cast<double>(kServerCount * bandwidth_) / to_seconds(duration);
       }
@@ -151,6 +182,7 @@ class LinkPacingTest : public testing::Test {
   std::vector<Duration> latencies_;
   std::deque<Host> servers_;
   Host client_{simulator_, "client"};
+  std::deque<Host> new_clients_;
 };
 
 TEST_F(LinkPacingTest, ARebuildIsGentleAndFastUnderLightReads) { expect_gentle_rebuild(0.2); }
@@ -258,6 +290,100 @@ TEST_F(LinkPacingTest, CreditCoversALongRoundTrip) {
   start_streams(client_, 16, TrafficClass::kClientWrite, kMiB, 0);
   EXPECT_GT(measure_traffic(10s).get_share(TrafficClass::kClientWrite), 0.5);
 }
+
+TEST_F(LinkPacingTest, NewConnectionsDoNotTakeAQueueForAnIdleLink) {
+  set_links(kBandwidth / 4, 50ms);
+  start_readers(0.2);
+  const Measurement healthy = measure_traffic(20s);
+  start_new_clients(192, 5ms, TrafficClass::kReadAhead, 0, kCellSize / 2);
+  const Measurement restore = measure_traffic(5s);
+  EXPECT_LT(restore.p99_seconds, 1.5 * healthy.p99_seconds);
+  EXPECT_GT(restore.get_share_of_spare(TrafficClass::kReadAhead), 0.7);
+}
+
+TEST_F(LinkPacingTest, DistantClientsAreNotMistakenForAQueue) {
+  set_links(kBandwidth / 2, 200ms);
+  start_readers(0.2);
+  start_new_clients(1, 0s, TrafficClass::kClientWrite, kCellSize, 0);
+  simulator_.run_for(1s);
+  new_clients_.front().process.run_function([&] { new_clients_.front().scope.cancel(); });
+  for (size_t index = 1; index < 32; ++index) simulator_.set_host_conditions(fmt::format("client{}", index), {5ms});
+  start_new_clients(31, 10ms, TrafficClass::kClientWrite, kMiB / 2, 0);
+  simulator_.run_for(3s);
+  EXPECT_GT(measure_traffic(5s).get_share(TrafficClass::kClientWrite), 0.85);
+}
+
+TEST_F(LinkPacingTest, GrantsThatWaitBehindClientReadsDoNotSlowACheckpoint) {
+  set_links(8 * kMiB, 200ms);
+  simulator_.set_network_delay(1ms, 6ms);
+  start_readers(0.2);
+  start_new_clients(32, 0s, TrafficClass::kClientWrite, kMiB / 2, 0);
+  simulator_.run_for(2s);
+  EXPECT_GT(measure_traffic(8s).get_share(TrafficClass::kClientWrite), 0.87);
+}
+
+TEST_F(LinkPacingTest, StolenProcessorsCostNoMoreThanTheirTime) {
+  constexpr double kStolenFraction = 0.4;
+  set_links(8 * kMiB, 200ms);
+  simulator_.set_network_delay(1ms, 2ms);
+  for (Host& server : servers_) steal_processors(server, kStolenFraction);
+  start_readers(0.2);
+  start_new_clients(32, 0s, TrafficClass::kClientWrite, kMiB / 2, 0);
+  simulator_.run_for(2s);
+  EXPECT_GT(measure_traffic(8s).get_share(TrafficClass::kClientWrite), 1 - kStolenFraction);
+}
+
+// A server's link of 200 Gb/s has so many connections that nine of ten transfers begin in TCP's slow start.
+class FastLinkPacingTest : public testing::TestWithParam<TrafficClass> {};
+
+TEST_P(FastLinkPacingTest, SlowStartIsNotMistakenForAQueue) {
+  constexpr uint64_t kFastBandwidth = 25'000'000'000;
+  constexpr size_t kConnectionCount = 12'000;
+  constexpr size_t kStreamCount = 128;
+  constexpr size_t kTransferSize = kMiB / 2;
+  constexpr Duration kMeasuredTime = 100ms;
+  Simulator simulator(1);
+  simulator.set_network_delay(80us, 120us);
+  simulator.enable_slow_start();
+  simulator.set_link_capacity("server", {kFastBandwidth, kFastBandwidth * 4ms / 1s});
+  const Host server(simulator, "server");
+  std::deque<RpcEndpoint> endpoints;
+  Host client(simulator, "client");
+  const bool is_write = GetParam() == TrafficClass::kClientWrite;
+  BufferChain payload;
+  append_zeros(payload, is_write ? kTransferSize : 0);
+  const Echo::Request request = Echo::make_request(std::to_string(is_write ? 0 : kTransferSize));
+  size_t started_count = 0;
+  uint64_t byte_count = 0;
+  client.process.run_function([&] {
+    while (endpoints.size() < kConnectionCount)
+      endpoints.emplace_back(*client.transport).share_process_state(*client.endpoint);
+    for (size_t index = 0; index < kStreamCount; ++index) {
+      client.scope.spawn([&]() -> Task<> {
+        while (true) {
+          ++started_count;
+          RpcEndpoint& endpoint = endpoints[started_count % 10 == 0 ? 0 : started_count % kConnectionCount];
+          const auto reply =
+              co_await endpoint.call_with_payload<Echo>(server.address, request, payload, {1min, GetParam()});
+          if (reply.is_ok()) byte_count += kTransferSize;
+        }
+      });
+    }
+  });
+  ASSERT_TRUE(simulator.run_until([&] { return started_count > 5 * kConnectionCount / 4; }, 10s));
+  byte_count = 0;
+  simulator.run_for(kMeasuredTime);
+  const double utilization = static_cast<double>(byte_count) / to_seconds(kMeasuredTime) / kFastBandwidth;
+  fmt::print("utilization {:.2f}\n", utilization);
+  EXPECT_GT(utilization, 0.85);
+  client.process.run_function([&] {
+    client.scope.cancel();
+    endpoints.clear();
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(BothDirections, FastLinkPacingTest,
+                         testing::Values(TrafficClass::kReadAhead, TrafficClass::kClientWrite));
 
 }  // namespace
 }  // namespace dcfs
