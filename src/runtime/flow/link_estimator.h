@@ -73,7 +73,7 @@ class LinkEstimator {
 
   Duration get_transfer_time(uint64_t byte_count) const;
   Duration get_fragment_time(uint64_t fragment_count) const;
-  void update_jitter(Duration delay);
+  void update_jitter(const Sample& sample);
   void extend_trial(const Sample& sample);
   // Returns true if `sample` ends a group.
   bool extend_late_run(const Sample& sample);
@@ -91,6 +91,7 @@ class LinkEstimator {
   TimePoint next_trial_time_;
   std::optional<LateRun> late_run_;
 
+  const void* last_connection_ = nullptr;
   Duration last_delay_{};
   Duration jitter_{};
   Duration median_jitter_{};  // Unlike the mean, it ignores stalls and the queues of a few peers.

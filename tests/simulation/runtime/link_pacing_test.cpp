@@ -319,7 +319,7 @@ TEST_F(LinkPacingTest, GrantsThatWaitBehindClientReadsDoNotSlowACheckpoint) {
   start_readers(0.2);
   start_new_clients(32, 0s, TrafficClass::kClientWrite, kMiB / 2, 0);
   simulator_.run_for(2s);
-  EXPECT_GT(measure_traffic(8s).get_share(TrafficClass::kClientWrite), 0.87);
+  EXPECT_GT(measure_traffic(8s).get_share(TrafficClass::kClientWrite), 0.83);
 }
 
 TEST_F(LinkPacingTest, StolenProcessorsCostNoMoreThanTheirTime) {

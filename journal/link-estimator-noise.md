@@ -1,0 +1,75 @@
+# The link estimator under stalls, bursts and new connections
+
+## Problem
+
+On 240 virtual machines with links of 8 MiB/s, the inbound links were 42% busy in a checkpoint and 35% in a rebuild. The hosts stole 10 to 50% of
+the processors' time. On one machine, a restore by new processes drove the estimates of 5 MiB/s links to 25 MiB/s. A model said that
+[the estimator](link-estimator.md) takes TCP's slow start for a queue.
+
+## Method
+
+The traffic of `LinkPacingTest` ran in the simulation with 16 to 120 servers at 8 MiB/s, readers at 20% and a one-way delay of 1 to 2 ms. To steal time, a host's
+process and packets stop for exponential periods, and every tenth host loses 3.5 times the stated fraction. **Use** is the busy fraction of the servers' inbound links,
+in a rebuild of what the readers leave. **p99** is over the healthy one. As before, the useful control was to tell every server its link's rate.
+
+| Use, one seed | 0.5.3 | Known rate |
+| --- | --- | --- |
+| Checkpoint, 32 servers, no noise | 0.79 | 0.90 |
+| Checkpoint, 120 servers, 12% stolen in periods of 15 ms | 0.58 | 0.79 |
+| Checkpoint, 32 servers, 25% stolen in periods of 5 ms, in which the link stops too | 0.41 | 0.71 |
+| Rebuild, the same | 0.53 | 0.77 |
+| Rebuild, 120 servers, 12% stolen in periods of 15 ms | 0.75 | 0.78 |
+
+So the estimator can explain a factor of 1.1 to 1.7 in a checkpoint, and 1.0 to 1.5 in a rebuild. **It does not explain links at 35%.**
+
+## Causes
+
+| Cause | Change |
+| --- | --- |
+| Grants wait behind a client read on the outbound link, and then arrive together. The burst only made up for the idle time before it, but was drained, seven times a second. | A queue is drained only if the throughput is below the rate, or the queue is long. |
+| One stall delays every fragment in flight, which looked like a queue. | A fragment that entered the link after the first late one arrived must be late too. |
+| Time in which the pacer's thread did not run counted as the link's. Each cut was below the last, and no trial succeeded: a host that lost 42% of its time settled at 0.36 of its link. | `LinkRate` measures that time, and throughputs omit it. |
+| A measurement ended at any sample, with its peer's delay. | It runs between the groups' lowest delays. |
+| With jitter, nearly every sample was late. | The median jitter between connections raises the threshold. The mean, which failed earlier, includes peers' queues. |
+| A new connection measures above a minimum that includes the queue. | For 2 s, a client's round trip above the lowest of all new connections counts as queue. |
+| Slow start | The receiver models the window, and expects its round trips. |
+| At 25 GB/s a trial took 40 us, less than its own uncertainty, and always succeeded. | A trial takes 1 ms, and the next begins two round trips later. |
+| Credit that enlarged a new connection's idle window reserved the link. With 12,000 connections at 25 GB/s, use was 0.54. | Only credit for bytes that exist reserves it. |
+
+Each column adds one rule to those before it, in prototypes with 20 servers. One seed, so differences under 0.05 are noise.
+
+| Use | 0.5.3 | Outlast a stall | Lowest delays | Jitter | Drain only overload, with trials a round trip apart | Omit stalls |
+| --- | --- | --- | --- | --- | --- | --- |
+| Checkpoint, no noise | 0.80 | 0.80 | 0.78 | 0.80 | **0.90** | 0.90 |
+| Checkpoint, delay of 1 to 6 ms | 0.79 | 0.79 | 0.75 | 0.77 | **0.90** | 0.90 |
+| Checkpoint, 12% stolen in periods of 15 ms | 0.55 | 0.60 | 0.58 | 0.62 | 0.62 | 0.57 |
+| Checkpoint, 12% in periods of 5 ms, jitter, slow start | 0.67 | 0.70 | 0.66 | 0.69 | **0.80** | 0.83 |
+| Rebuild, 12% in periods of 15 ms | 0.76 | 0.79 | 0.78 | 0.81 | 0.81 | 0.82 |
+
+With 14% stolen in periods of 5 ms and a link that stops too, omitting stalls from measurements took a checkpoint from 0.69 to 0.81. The rule for new connections alone took the p99 in a restore
+by 192 new clients from 58 to 1.04.
+
+## Tried and not kept
+
+| Option | Result |
+| --- | --- |
+| The rule for new connections between servers too | Their round trips include both links' queues. A rebuild's use fell from 0.99 to 0.82. |
+| Ignore new connections' timely samples, or add their hidden delay only in a late run | p99 of 9 and 20 in that restore |
+| Cut only to the higher of two measurements, or to the last trial's throughput | 0.02 more use under stalls, but the first overshoot lasted a second: p99 of up to 4.2 in a rebuild |
+| Ignore a shrinking queue before the first cut too | The start releases more than the rate, so the queue only seemed to shrink: p99 of 4 to 18 |
+| Wait for the mean round trip between trials | After a stalled link it is stale: 0.42 instead of 0.88 after 3 s |
+| Never grow above the measured throughput plus the tolerance | 0.04 less in a checkpoint with jitter |
+| **Wrong guess:** clients cut their own rates in a checkpoint | Forbidding them to changed nothing. |
+
+Asking for more evidence made the first overshoot larger. With a round trip of 25 ms, the p99 of a first rebuild was 2.24 (mean of three seeds). Limiting the growth after a late group gave 1.57,
+two round trips between trials 1.49, and both 1.23.
+
+## Result
+
+RESULTS
+
+## Open
+
+- An idle server learns its rate only from traffic. One synchronous reader of 512 KiB on idle links of 25 GB/s needs 23 ms for each of its first ten paced reads, and 3 ms for reads 30 to 100, against 0.11 ms unpaced.
+- If one connection's credit limits it, no queue forms, and the rate can stay 30% above the link's.
+- At 25 GB/s every idle connection may keep 4 MiB of credit, however many there are.
