@@ -62,11 +62,8 @@ by 192 new clients from 58 to 1.04.
 | **Wrong guess:** clients cut their own rates in a checkpoint | Forbidding them to changed nothing. |
 
 Asking for more evidence made the first overshoot larger. With a round trip of 25 ms, the p99 of a first rebuild was 2.24 (mean of three seeds). Limiting the growth after a late group gave 1.57,
-two round trips between trials 1.49, and both 1.23.
-
-## Result
-
-RESULTS
+two round trips between trials 1.49, and both 1.23. The first cut also no longer allows for its measurement's uncertainty: with that, it left 18 of 19 MiB/s on links of 12.5,
+and `MeetsItsGoalsOnAHalfLoadedNetwork` had a p99 of 1.79 instead of 1.41.
 
 ## Open
 
