@@ -15,6 +15,7 @@ Many commit hashes in them are not in this repository: the work between `3edd1cc
 - [The main job on capped machines](real-bottlenecks.md)
 - [One full-size server](full-server.md)
 - [A fair mode for the full-server benchmark](fair-benchmark.md)
+- [The limiter of cores, and delays that a rebuild does not cause](limiter-and-foreign-delays.md)
 - [Projection: 20 PB without the hardware](projection.md)
 - [The main job with 4,096 writer processes on separate machines](many-writers.md)
 - [A fair main job on 120 to 1,000 servers](fair-large-runs.md)
