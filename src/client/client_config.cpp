@@ -25,6 +25,7 @@ Result<ClientConfig> parse_client_config(const std::filesystem::path& path, cons
     config.administrator_credential = values.get_text("administrator_credential");
   }
   config.encrypt_piece_traffic = values.get_boolean("encrypt_piece_traffic", false);
+  config.socket_options = parse_socket_options(values);
   config.file_system.memory_limit = values.get_size("memory_limit", config.file_system.memory_limit);
   if (config.file_system.memory_limit < kMinMemoryLimit) {
     values.record_error("memory_limit",

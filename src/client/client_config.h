@@ -7,6 +7,7 @@
 
 #include "client/file_system.h"
 #include "common/config_values.h"
+#include "runtime/tcp/socket_options.h"
 
 namespace dcfs {
 
@@ -23,6 +24,10 @@ inline constexpr auto kClientConfigKeys = std::to_array<ConfigKey>({
      .description = "The most threads for bulk network transfers, up to 64. Default half the cores, from 3 to 12."},
     {.name = "encrypt_piece_traffic",
      .description = "Whether file data is encrypted even if a server does not require it. Default false."},
+    kCongestionControlKey,
+    kControlDscpKey,
+    kReadDscpKey,
+    kBulkDscpKey,
 });
 
 struct ClientConfig {
@@ -30,6 +35,7 @@ struct ClientConfig {
   std::filesystem::path credential;
   std::filesystem::path administrator_credential;  // May be empty.
   bool encrypt_piece_traffic = false;
+  SocketOptions socket_options = {};
   std::optional<uint32_t> transfer_thread_count;
   FileSystemOptions file_system;
   std::string mount_point = {};  // For the list of clients. It is not read from the file.

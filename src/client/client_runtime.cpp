@@ -62,7 +62,7 @@ ClientRuntime::ClientRuntime(const ClientConfig& config, const Credential& crede
     // Clients share one configuration, and must not all follow the map on its first server.
     std::vector<Address> seeds = config.servers;
     std::ranges::shuffle(seeds, get_random());
-    transport_ = create_tcp_transport(credential, config.encrypt_piece_traffic);
+    transport_ = create_tcp_transport(credential, config.encrypt_piece_traffic, config.socket_options);
     endpoint_ = std::make_unique<RpcEndpoint>(*transport_);
     // An administrator's commands scan the whole group table.
     const GroupId initial_group_count = role == Role::kClient ? ClusterClient::kDefaultInitialGroupCount : 0;
@@ -87,7 +87,7 @@ void ClientRuntime::start_transfer_threads() {
   const uint32_t max_thread_count = config_.transfer_thread_count.value_or(choose_max_transfer_thread_count());
   if (max_thread_count == 0) return;
   transfer_threads_ = std::make_unique<EndpointPool>(max_thread_count, *endpoint_, [this] {
-    return create_tcp_transport(credential_, config_.encrypt_piece_traffic);
+    return create_tcp_transport(credential_, config_.encrypt_piece_traffic, config_.socket_options);
   });
 }
 

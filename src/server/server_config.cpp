@@ -51,6 +51,7 @@ Result<ServerConfig> parse_server_config(ConfigValues values) {
   config.data_thread_count = std::min<size_t>(thread_limit, config.drives.size());
   // Off because it doubles or triples the CPU time per byte. Untrusted networks need it: see journal/deployment.md.
   config.encrypt_piece_traffic = values.get_boolean("encrypt_piece_traffic", true);
+  config.socket_options = parse_socket_options(values);
   const std::string listen_host = values.contains("listen_host") ? values.get_text("listen_host") : "";
   DCFS_RETURN_IF_ERROR(values.get_status());
 

@@ -7,6 +7,7 @@
 #include "common/config_values.h"
 #include "common/units.h"
 #include "proto/cluster_map.pb.h"
+#include "runtime/tcp/socket_options.h"
 
 namespace dcfs {
 
@@ -35,6 +36,10 @@ inline constexpr auto kServerConfigKeys = std::to_array<ConfigKey>({
      .description = "Threads that move pieces. It uses at most one per drive. Default: one per core, up to 32."},
     {.name = "encrypt_piece_traffic",
      .description = "Whether all file data to and from it is encrypted. Default true."},
+    kCongestionControlKey,
+    kControlDscpKey,
+    kReadDscpKey,
+    kBulkDscpKey,
 });
 
 struct ServerConfig {
@@ -51,6 +56,7 @@ struct ServerConfig {
   uint64_t network_bandwidth = 0;
   uint32_t data_thread_count = 1;  // At most the number of drives.
   bool encrypt_piece_traffic = true;
+  SocketOptions socket_options = {};
 };
 
 Result<ServerConfig> parse_server_config(ConfigValues values);

@@ -88,7 +88,7 @@ Result<std::unique_ptr<ServerRuntime>> ServerRuntime::start(const ServerConfig& 
   DCFS_RETURN_IF_ERROR(drive::check_io_uring_support());
   std::unique_ptr<ServerRuntime> server(new ServerRuntime(std::move(devices)));
   const auto create_transport = [&] {
-    return server->devices_.create_transport(credential, config.encrypt_piece_traffic);
+    return server->devices_.create_transport(credential, config.encrypt_piece_traffic, config.socket_options);
   };
   server->control_.loop.run_function(raise_thread_priority);
   DCFS_RETURN_IF_ERROR(

@@ -11,6 +11,7 @@
 #include "runtime/async/traffic_class.h"
 #include "runtime/rpc/credentials.h"
 #include "runtime/rpc/frame.h"
+#include "runtime/tcp/socket_options.h"
 
 namespace dcfs {
 
@@ -97,6 +98,7 @@ class Transport {
 // Requires an EventLoop as current executor. Every connection starts with a mutual TLS 1.3 handshake. Connections for
 // piece traffic continue in plain text unless either side sets `encrypt_piece_traffic`. A process needs several
 // sockets per server, so this raises its soft limit on descriptors.
-std::unique_ptr<Transport> create_tcp_transport(const Credential& credential, bool encrypt_piece_traffic);
+std::unique_ptr<Transport> create_tcp_transport(const Credential& credential, bool encrypt_piece_traffic,
+                                                const SocketOptions& socket_options = {});
 
 }  // namespace dcfs

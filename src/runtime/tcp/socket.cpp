@@ -27,7 +27,7 @@ constexpr Duration kConnectAttemptLifetime = 950ms;
 constexpr int kMaxConnectAttemptCount = 12;
 
 // Accepted sockets inherit the options. None is required for correctness, so failures are ignored.
-Result<std::unique_ptr<Socket>> create_socket(const SocketAddress& address) {
+Result<std::unique_ptr<Socket>> create_socket(const SocketAddress& address, const SocketOptions& options) {
   const int descriptor = socket(address.storage.ss_family, SOCK_STREAM | kSocketFlags, 0);
   if (descriptor < 0 && errno == EMFILE) {
     // Callers retry, so the error of a call may never reach the user.
@@ -39,9 +39,8 @@ Result<std::unique_ptr<Socket>> create_socket(const SocketAddress& address) {
   const int enabled = 1;
   setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
   setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof(enabled));
-  // BBR's pacing doubles the CPU cost per byte on a fast link.
-  constexpr std::string_view kCongestionControl = "cubic";
-  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
+  // DCTCP negotiates ECN in the first packet.
+  set_congestion_control(descriptor, options.congestion_control);
   return std::make_unique<Socket>(descriptor);
 }
 
@@ -62,6 +61,10 @@ void enable_reset_on_close(int descriptor) {
 
 }  // namespace
 
+bool set_congestion_control(int descriptor, std::string_view algorithm) {
+  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) == 0;
+}
+
 Status make_connection_error(int error_number, std::string_view operation) {
   return {ErrorCode::kUnreachable, make_system_error(error_number, operation).get_message()};
 }
@@ -75,14 +78,14 @@ Socket::~Socket() {
   close(descriptor_);
 }
 
-Task<Result<std::unique_ptr<Socket>>> Socket::connect(SocketAddress address) {
+Task<Result<std::unique_ptr<Socket>>> Socket::connect(SocketAddress address, SocketOptions options) {
   std::optional<Result<std::unique_ptr<Socket>>> first_outcome;
   Condition finished;
   TaskScope attempts;
   for (int attempt_count = 0; !first_outcome; ++attempt_count) {
     if (attempt_count == kMaxConnectAttemptCount) co_return Status(ErrorCode::kTimeout, "the host does not answer");
     attempts.spawn([&]() -> Task<> {
-      Result<std::unique_ptr<Socket>> outcome = co_await attempt_connection(address);
+      Result<std::unique_ptr<Socket>> outcome = co_await attempt_connection(address, options);
       if (outcome.get_code() == ErrorCode::kTimeout || first_outcome) co_return;
       first_outcome = std::move(outcome);
       finished.notify_all();
@@ -92,8 +95,8 @@ Task<Result<std::unique_ptr<Socket>>> Socket::connect(SocketAddress address) {
   co_return std::move(*first_outcome);
 }
 
-Task<Result<std::unique_ptr<Socket>>> Socket::attempt_connection(SocketAddress address) {
-  DCFS_CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, create_socket(address));
+Task<Result<std::unique_ptr<Socket>>> Socket::attempt_connection(SocketAddress address, SocketOptions options) {
+  DCFS_CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, create_socket(address, options));
   const TimePoint deadline = get_deadline(kConnectAttemptLifetime);
   // Repeating connect returns the outcome of the attempt that is in progress. It precedes the test of the deadline, so
   // that a delay of this thread never discards an established connection.
@@ -109,8 +112,8 @@ Task<Result<std::unique_ptr<Socket>>> Socket::attempt_connection(SocketAddress a
   co_return std::move(socket);
 }
 
-Result<std::unique_ptr<Socket>> Socket::listen(const SocketAddress& address) {
-  DCFS_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, create_socket(address));
+Result<std::unique_ptr<Socket>> Socket::listen(const SocketAddress& address, const SocketOptions& options) {
+  DCFS_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, create_socket(address, options));
   if (bind(socket->descriptor_, address.get_pointer(), address.length) != 0) return make_system_error(errno, "bind");
   if (::listen(socket->descriptor_, SOMAXCONN) != 0) return make_system_error(errno, "listen");
   return socket;
@@ -147,8 +150,15 @@ void Socket::set_keepalive_interval(std::chrono::seconds interval) const {
   setsockopt(descriptor_, SOL_SOCKET, SO_KEEPALIVE, &enabled, sizeof(enabled));
 }
 
-void Socket::set_priority(TrafficClass traffic_class) const {
-  // No class is below the default, because other programs could then starve it.
+void Socket::set_priority(TrafficClass traffic_class, const SocketOptions& options) const {
+  constexpr int kEcnBitCount = 2;
+  int dscp = traffic_class == TrafficClass::kControl ? options.control_dscp : options.read_dscp;
+  if (is_paced(traffic_class)) dscp = options.bulk_dscp;
+  // The socket's address family decides which one applies. IP_TOS resets SO_PRIORITY, so it comes first.
+  const int type_of_service = dscp << kEcnBitCount;
+  setsockopt(descriptor_, IPPROTO_IP, IP_TOS, &type_of_service, sizeof(type_of_service));
+  setsockopt(descriptor_, IPPROTO_IPV6, IPV6_TCLASS, &type_of_service, sizeof(type_of_service));
+  // On the host no class is below the default, because other programs could then starve it.
   const int priority = traffic_class == TrafficClass::kControl ? TC_PRIO_INTERACTIVE : TC_PRIO_BESTEFFORT;
   setsockopt(descriptor_, SOL_SOCKET, SO_PRIORITY, &priority, sizeof(priority));
 }

@@ -6,6 +6,7 @@
 #include "runtime/async/event_loop.h"
 #include "runtime/tcp/byte_stream.h"
 #include "runtime/tcp/socket_address.h"
+#include "runtime/tcp/socket_options.h"
 #include "runtime/tcp/splice_pipe.h"
 
 namespace dcfs::tcp {
@@ -17,8 +18,8 @@ class Socket : public ByteStream {
   ~Socket() override;
 
   // Returns kTimeout if the host neither accepts nor refuses for a few seconds.
-  static Task<Result<std::unique_ptr<Socket>>> connect(SocketAddress address);
-  static Result<std::unique_ptr<Socket>> listen(const SocketAddress& address);
+  static Task<Result<std::unique_ptr<Socket>>> connect(SocketAddress address, SocketOptions options = {});
+  static Result<std::unique_ptr<Socket>> listen(const SocketAddress& address, const SocketOptions& options = {});
   Task<Result<std::unique_ptr<Socket>>> accept();
 
   Task<Result<size_t>> read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) override;
@@ -29,8 +30,8 @@ class Socket : public ByteStream {
   DeliveryState get_delivery_state() const override;
   // Makes the kernel probe the peer after each `interval` of silence, and fail the connection if it stops answering.
   void set_keepalive_interval(std::chrono::seconds interval) const;
-  // Selects the band of the interface's queue, if it has bands.
-  void set_priority(TrafficClass traffic_class) const;
+  // Selects the band of the interface's queue, if it has bands, and the DSCP by which switches select theirs.
+  void set_priority(TrafficClass traffic_class, const SocketOptions& options) const;
   void enable_arrival_times();
   // Updates get_read_delay() for the next bytes, which the caller then reads from the descriptor itself.
   void peek_arrival_time();
@@ -47,7 +48,7 @@ class Socket : public ByteStream {
   void attach_executor() override { watcher_.emplace(descriptor_); }
 
  private:
-  static Task<Result<std::unique_ptr<Socket>>> attempt_connection(SocketAddress address);
+  static Task<Result<std::unique_ptr<Socket>>> attempt_connection(SocketAddress address, SocketOptions options);
   ssize_t receive_bytes(std::span<iovec> vectors, int flags);
   // Sends without a copy if `pipe` is set, and otherwise with the `flags` of sendmsg().
   Task<Status> write_chain(BufferChain chain, SplicePipe* pipe, int flags = 0);
@@ -61,6 +62,8 @@ class Socket : public ByteStream {
   bool has_written_by_reference_ = false;
 };
 
+// Returns false if the kernel does not offer `algorithm` to this process.
+bool set_congestion_control(int descriptor, std::string_view algorithm);
 Status make_connection_error(int error_number, std::string_view operation);
 
 }  // namespace dcfs::tcp

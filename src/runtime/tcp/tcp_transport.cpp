@@ -25,7 +25,7 @@ constexpr auto kHandshakeKeepaliveInterval = 1s;
 constexpr auto kKeepaliveInterval = 60s;
 constexpr Duration kWarningInterval = 1min;
 
-struct SecurityOptions {
+struct TransportOptions {
   Hello make_hello(TrafficClass traffic_class) const {
     return {traffic_class, encrypt_piece_traffic || traffic_class == TrafficClass::kControl,
             RecordCipher::is_available()};
@@ -33,6 +33,7 @@ struct SecurityOptions {
 
   Credential credential;
   bool encrypt_piece_traffic;
+  SocketOptions socket;
 };
 
 Task<Status> read_exactly(TlsStream& stream, std::span<uint8_t> bytes) {
@@ -57,9 +58,9 @@ Task<Result<Hello>> receive_hello(TlsStream& stream) {
 }
 
 std::unique_ptr<Connection> create_connection(std::unique_ptr<TlsStream> stream, Role peer_role, Hello own_hello,
-                                              Hello peer_hello) {
+                                              Hello peer_hello, const SocketOptions& socket_options) {
   stream->get_socket().set_keepalive_interval(kKeepaliveInterval);
-  stream->get_socket().set_priority(own_hello.traffic_class);
+  stream->get_socket().set_priority(own_hello.traffic_class, socket_options);
   if (is_paced(own_hello.traffic_class)) stream->get_socket().enable_arrival_times();
   if (!own_hello.requires_encryption && !peer_hello.requires_encryption) {
     return std::make_unique<TcpConnection>(stream->release_socket(), peer_role, own_hello.traffic_class);
@@ -88,7 +89,7 @@ DescriptorUse classify_descriptor(const Socket& socket) {
 
 class TcpListener : public Listener {
  public:
-  TcpListener(Address address, std::unique_ptr<Socket> socket, const SecurityOptions& options,
+  TcpListener(Address address, std::unique_ptr<Socket> socket, const TransportOptions& options,
               HandshakeScheduler& handshakes, AcceptFunction on_accept)
       : address_(std::move(address)),
         socket_(std::move(socket)),
@@ -190,14 +191,15 @@ class TcpListener : public Listener {
     own_hello.transfers_ticket = ticket.has_value();
     DCFS_CO_RETURN_IF_ERROR(co_await send_hello(*stream, own_hello, ticket));
     DCFS_CO_RETURN_IF_ERROR(peer_hello);
-    std::unique_ptr<Connection> connection = create_connection(std::move(stream), peer.role, own_hello, *peer_hello);
+    std::unique_ptr<Connection> connection =
+        create_connection(std::move(stream), peer.role, own_hello, *peer_hello, options_.socket);
     connection->set_peer_key_digest(peer.key_digest);
     co_return std::move(connection);
   }
 
   Address address_;
   std::unique_ptr<Socket> socket_;
-  const SecurityOptions& options_;
+  const TransportOptions& options_;
   HandshakeScheduler& handshakes_;
   AcceptFunction on_accept_;
   TimePoint next_warning_time_;
@@ -209,13 +211,13 @@ class TcpListener : public Listener {
 
 class TcpTransport : public Transport {
  public:
-  explicit TcpTransport(SecurityOptions options) : options_(std::move(options)) {}
+  explicit TcpTransport(TransportOptions options) : options_(std::move(options)) {}
 
   Task<Result<std::unique_ptr<Connection>>> connect(Address address, TrafficClass traffic_class) override {
     DCFS_CO_ASSIGN_OR_RETURN(const SocketAddress socket_address, co_await resolver_.resolve_address(address));
     const HandshakeScheduler::HandshakeId id = co_await handshakes_.start_handshake(address);
     const TimePoint earliest_timeout = get_deadline(kMinHandshakeTimeout);
-    DCFS_CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, co_await Socket::connect(socket_address));
+    DCFS_CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, co_await Socket::connect(socket_address, options_.socket));
     socket->set_keepalive_interval(kHandshakeKeepaliveInterval);
     auto stream = std::make_unique<TlsStream>(std::move(socket), options_.credential, TlsStream::Side::kConnecting);
     const Hello own_hello = options_.make_hello(traffic_class);
@@ -224,7 +226,7 @@ class TcpTransport : public Transport {
       co_return Status(ErrorCode::kTimeout, "the handshake timed out: " + peer_hello.get_status().get_message());
     }
     DCFS_CO_RETURN_IF_ERROR(peer_hello);
-    co_return create_connection(std::move(stream), Role::kServer, own_hello, *peer_hello);
+    co_return create_connection(std::move(stream), Role::kServer, own_hello, *peer_hello, options_.socket);
   }
 
   void prioritize_peer(const Address& address) override { handshakes_.prioritize_peer(address); }
@@ -249,7 +251,7 @@ class TcpTransport : public Transport {
   // Resolves a host name on the loop, which is acceptable because a process listens once, at its start.
   Result<std::unique_ptr<Listener>> listen(const Address& address, Listener::AcceptFunction on_accept) override {
     DCFS_ASSIGN_OR_RETURN(const SocketAddress socket_address, resolve_address_blocking(address));
-    Result<std::unique_ptr<Socket>> socket = Socket::listen(socket_address);
+    Result<std::unique_ptr<Socket>> socket = Socket::listen(socket_address, options_.socket);
     if (!socket.is_ok()) return socket.get_status().add_context("cannot listen on " + address);
     return {std::make_unique<TcpListener>(address, std::move(*socket), options_, handshakes_, std::move(on_accept))};
   }
@@ -257,7 +259,7 @@ class TcpTransport : public Transport {
  private:
   Task<Result<std::unique_ptr<Socket>>> connect_socket(Address address) {
     DCFS_CO_ASSIGN_OR_RETURN(const SocketAddress socket_address, co_await resolver_.resolve_address(address));
-    co_return co_await Socket::connect(socket_address);
+    co_return co_await Socket::connect(socket_address, options_.socket);
   }
 
   Task<Result<Hello>> authenticate_listener(TlsStream& stream, HandshakeScheduler::HandshakeId id, Hello own_hello) {
@@ -287,7 +289,7 @@ class TcpTransport : public Transport {
     co_return Status(ErrorCode::kTimeout, "the host stopped answering during the handshake");
   }
 
-  SecurityOptions options_;
+  TransportOptions options_;
   AddressResolver resolver_;
   HandshakeScheduler handshakes_;
 };
@@ -295,9 +297,10 @@ class TcpTransport : public Transport {
 }  // namespace
 }  // namespace tcp
 
-std::unique_ptr<Transport> create_tcp_transport(const Credential& credential, bool encrypt_piece_traffic) {
+std::unique_ptr<Transport> create_tcp_transport(const Credential& credential, bool encrypt_piece_traffic,
+                                                const SocketOptions& socket_options) {
   raise_descriptor_limit();
-  return std::make_unique<tcp::TcpTransport>(tcp::SecurityOptions{credential, encrypt_piece_traffic});
+  return std::make_unique<tcp::TcpTransport>(tcp::TransportOptions{credential, encrypt_piece_traffic, socket_options});
 }
 
 }  // namespace dcfs

@@ -85,8 +85,10 @@ Status run_fair_server(const std::filesystem::path& config_path) {
   configure_logging(LogLevel::kInfo);
   const StopSignals stop_signals;
   ServerDevices devices;
-  devices.create_transport = [&](const Credential& credential, bool encrypt_piece_traffic) {
-    return std::make_unique<ReflectingTransport>(create_tcp_transport(credential, encrypt_piece_traffic), config);
+  devices.create_transport = [&](const Credential& credential, bool encrypt_piece_traffic,
+                                 const SocketOptions& options) {
+    return std::make_unique<ReflectingTransport>(create_tcp_transport(credential, encrypt_piece_traffic, options),
+                                                 config);
   };
   devices.open_drive = [](const auto& /*path*/, uint64_t size, FileAllocation) { return create_model_drive(size); };
   DCFS_ASSIGN_OR_RETURN(const auto server, ServerRuntime::start(config, std::move(devices)));
