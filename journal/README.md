@@ -56,6 +56,7 @@ Many commit hashes in them are not in this repository: the work between `3edd1cc
 - [Pacing the network without knowing its speed](network-pacing.md)
 - [Filling a link without a queue](link-estimator.md)
 - [The link estimator under stalls, bursts and new connections](link-estimator-noise.md)
+- [Traffic classes on shared uplinks](dscp.md)
 - [Records instead of TLS](record-layer.md)
 - [The cluster map and finding leaders](cluster-map.md)
 - [Clients fetch placement groups on demand](groups-on-demand.md)

@@ -65,6 +65,30 @@ Asking for more evidence made the first overshoot larger. With a round trip of 2
 two round trips between trials 1.49, and both 1.23. The first cut also no longer allows for its measurement's uncertainty: with that, it left 18 of 19 MiB/s on links of 12.5,
 and `MeetsItsGoalsOnAHalfLoadedNetwork` had a p99 of 1.79 instead of 1.41.
 
+## Result
+
+| Simulated, 16 servers, three seeds: mean use; mean and worst p99 | 0.5.3 | Now |
+| --- | --- | --- |
+| Rebuild, no noise | 0.96; 1.21, 1.56 | 0.96; 1.11, 1.28 |
+| Rebuild, delay of 10 to 15 ms | 0.94; 1.31, 1.51 | 0.94; 1.09, 1.14 |
+| Rebuild, half of the servers 5 ms away | 0.95; 1.58, 1.82 | 0.96; 1.24, 1.33 |
+| Rebuild, 14% stolen in periods of 5 ms, links too | 0.69; 1.13, 1.24 | 0.86; 1.16, 1.24 |
+| Checkpoint, delay of 1 to 6 ms | 0.78; 1.09, 1.16 | 0.88; 1.24, 1.31 |
+| Checkpoint, 12% stolen in periods of 15 ms | 0.62; 1.18, 1.40 | 0.72; 0.99, 1.22 |
+| Checkpoint, 14% stolen in periods of 5 ms, links too | 0.62; 1.07, 1.13 | 0.78; 1.10, 1.12 |
+| Restore by 192 new clients at 5 MiB/s. 0.5.3 has two seeds. | p99 of 36 and 47 | 0.96; 1.13, 1.54 |
+
+At 25 GB/s with 12,000 mostly idle connections and round trips of 100 and 200 us, 0.5.3 used 0.84 to 0.92 of the link, and the new rules use over 0.95. **The model's collapse to 0.1 was not
+reproduced.** That run of 0.5.3 had 12,000 client processes, whose own low rates may have hidden it. Slow start was not tested with real TCP at that speed.
+
+With real TCP, on 16 links that `tbf` limits to 5 MiB/s, 96 new processes saved and restored 2 MiB each. Each version ran once, on four cores of an overloaded machine.
+Both used the new libdcfs. The new servers also had the load signal for real links.
+
+| Time over the limit; p99; dropped packets | 0.5.3's servers | New servers |
+| --- | --- | --- |
+| Save | 2.25; 24; 778 | 1.94; 13; 83 |
+| Restore | 3.74; 69; 16,415 | 2.52; 21; 2,502 |
+
 ## Open
 
 - An idle server learns its rate only from traffic. One synchronous reader of 512 KiB on idle links of 25 GB/s needs 23 ms for each of its first ten paced reads, and 3 ms for reads 30 to 100, against 0.11 ms unpaced.
