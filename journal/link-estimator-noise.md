@@ -89,6 +89,15 @@ Both used the new libdcfs. The new servers also had the load signal for real lin
 | Save | 2.25; 24; 778 | 1.94; 13; 83 |
 | Restore | 3.74; 69; 16,415 | 2.52; 21; 2,502 |
 
+The main job also ran with real TCP through tunnels in user space, which add 0.5 to 1 ms in each direction and stop with their server for 12% of the time, in periods of 15 ms.
+It had 16 links of 4 MiB/s, and ran once for each version, on the same four cores. The last two versions are a few commits apart.
+
+| | Rebuild over its limit | p99 | Checkpoint in the rebuild over the healthy one |
+| --- | --- | --- | --- |
+| 0.5.3 | 2.37 | 1.10 | 1.75 |
+| With [ranges](ranges.md) and the load signal | 2.09 | 1.01 | 1.45 |
+| With this estimator too | 1.75 | 1.07 | 1.14 |
+
 ## Open
 
 - An idle server learns its rate only from traffic. One synchronous reader of 512 KiB on idle links of 25 GB/s needs 23 ms for each of its first ten paced reads, and 3 ms for reads 30 to 100, against 0.11 ms unpaced.
