@@ -78,8 +78,9 @@ and `MeetsItsGoalsOnAHalfLoadedNetwork` had a p99 of 1.79 instead of 1.41.
 | Checkpoint, 14% stolen in periods of 5 ms, links too | 0.62; 1.07, 1.13 | 0.78; 1.10, 1.12 |
 | Restore by 192 new clients at 5 MiB/s. 0.5.3 has two seeds. | p99 of 36 and 47 | 0.96; 1.13, 1.54 |
 
-At 25 GB/s with 12,000 mostly idle connections and round trips of 100 and 200 us, 0.5.3 used 0.84 to 0.92 of the link, and the new rules use over 0.95. **The model's collapse to 0.1 was not
-reproduced.** That run of 0.5.3 had 12,000 client processes, whose own low rates may have hidden it. Slow start was not tested with real TCP at that speed.
+`FastLinkPacingTest` has 25 GB/s, a round trip of 200 us and 12,000 mostly idle connections of one client process. It passes its bound of 0.85 in both directions. Without the rules for slow start and
+new connections, use is 0.46 outbound and 0.15 inbound, which confirms the model. A first attempt with 12,000 client processes gave 0.84 to 0.92 for 0.5.3: their own low rates probably kept the
+fragments small. Slow start was not tested with real TCP at that speed.
 
 With real TCP, on 16 links that `tbf` limits to 5 MiB/s, 96 new processes saved and restored 2 MiB each. Each version ran once, on four cores of an overloaded machine.
 Both used the new libdcfs. The new servers also had the load signal for real links.
