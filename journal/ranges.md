@@ -44,11 +44,13 @@ The last column's rows are of several commits during the tuning. In all of them,
 - **Assistants alone for a slow link** left 2.10. The first window and the parity pieces still cross that link at 4.5 bytes each. Giving up started tasks with little progress gave 1.32.
 - **Restarts only below a third of the mean rate**: 2.66 instead of 1.38 for the link that turns slow, because its assistants lift it to 0.45 of the mean.
   A required gain of 3 instead of 2 gave 2.35, 2.29, 2.34 instead of 2.18, 1.95, 2.08 with both directions slow (`--drive-size 1GiB`).
-- **A larger window.** Minimum windows of 2, 4, 6 and 9 stripes gave 1.35, 1.39, 1.43 and 1.48 on links, and 1.39, 1.39, 1.51 and 1.66 on drives. With three drives, 3 stripes instead of 6 gave 1.56 instead of 1.49. It is unchanged.
+- **A larger window.** Minimum windows of 2, 4, 6 and 9 stripes gave 1.35, 1.39, 1.43 and 1.48 on links, and 1.39, 1.39, 1.51 and 1.66 on drives. With three drives, 3 stripes instead of 6 gave 1.56 instead of 1.49.
+  [On 60 machines](time-breakdown-0.6.0.md) with four drives, 4 stripes instead of 8 halved the abandoned bytes. The minimum is now 4, or one for each drive, instead of 3 plus one for each drive.
 - **Not counting a stripe that is being stored** against the window gained nothing after a second loss (2.09).
 - **The limit on started tasks** costs nothing and gains no time: 2, 4 and 64 gave 1.32, 1.30 and 1.34 on links. It is 4, so that tasks end in turn and more can move.
 - **An idle thread that got its next range only after the stores** was idle half of the time, because the stores wait on the busy thread: four threads were 1.8 times as fast as one.
   Wrong guess: that the ranges were too short. Longer ones changed nothing.
+- **A pause of fixed length for a late assistant.** Once it ended, assistants whose calls still hung counted as help, so the worker fetched nothing until those timed out. A review found that.
 
 ## What remains
 
@@ -59,4 +61,5 @@ The last column's rows are of several commits during the tuning. In all of them,
 ## A changed test
 
 `SlotReportTest.AProgressingTaskIsNotRestarted` had a worker with no progress for 4 s, and then a quarter of the mean rate. Its tasks now move, as intended: they end in 2 s elsewhere instead of 15 s.
-`ATaskThatProgressesAtOverHalfTheMeanRateIsNotRestarted` replaces it, and `TaskBalancerTest` covers both sides of the rule.
+`ATaskIsNotRestartedIfRepeatingItsStripesCostsMore` replaces it, and `TaskBalancerTest` covers both sides of the rate's and of the gain's threshold.
+`IsNearTheLimitWithOneSlowSurvivorOfEleven`, the expected failure of O20, now expects a miss in any of four seeds, because one seed's ratio varies from 1.07 to 1.28 with the order of events.

@@ -21,7 +21,9 @@ void add_duration(Duration& mean, Duration duration) {
   mean += (duration - mean) / (mean == 0s ? 1 : kAveragedDurationCount);
 }
 
-bool is_paused(const Assistant& assistant) { return get_time() < assistant.pause_end_time; }
+bool is_paused(const Assistant& assistant) {
+  return assistant.late_range_count > 0 || get_time() < assistant.pause_end_time;
+}
 
 }  // namespace
 

@@ -13,6 +13,7 @@ struct Assistant {
   std::unique_ptr<RangeDecoder> decoder;
   uint64_t range_size = 0;         // By get_range_charge(). A range has at least one stripe.
   size_t storing_range_count = 0;  // Decoded, but not yet stored.
+  size_t late_range_count = 0;     // Still pending. The assistant is paused until they end.
   TimePoint pause_end_time = TimePoint::min();
 };
 
@@ -35,7 +36,7 @@ class AssistantPool {
   // Both count as progress. The first sizes the assistant's next range.
   void record_range(Assistant& assistant, uint64_t size, Duration duration);
   void record_own_stripe(Duration duration);
-  // Gives an assistant that has failed or is late no range for some time.
+  // Gives an assistant that has failed no range for some time.
   static void pause_assistant(Assistant& assistant);
   // A range is late once nothing has progressed for much longer than usual. While anything does, the cause may be this
   // server's link, to which a second fetch would add load.

@@ -253,9 +253,10 @@ Task<> GroupTaskRun::run_delegation(std::list<Delegation>::iterator delegation) 
   while (!delegation->result.is_ready() && get_time() < assistants.get_late_time(start_time))
     co_await run_with_deadline(delegation->result.wait(), assistants.get_late_time(start_time));
   if (!delegation->result.is_ready()) {
-    AssistantPool::pause_assistant(*delegation->assistant);
+    const CountGuard late_guard(delegation->assistant->late_range_count);
     delegation->is_repeated = true;
     for (const StripeJob* job : delegation->jobs) requeue_job(*job, Locality::kThread);
+    co_await delegation->result.wait();
   }
   std::optional<DecodedRange> decoded = co_await delegation->result.wait();
   scope.cancel();

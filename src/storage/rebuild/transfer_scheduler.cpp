@@ -14,8 +14,11 @@ constexpr size_t kCandidateCount = 8;
 // redundant only once its whole task has ended.
 constexpr size_t kStartedTaskCount = 4;
 constexpr size_t kMinStartedTasksPerThread = 2;
-// With one more for each drive, it keeps the sources busy when a window's size is only one or two stripes.
-constexpr size_t kBaseTransferCount = 3;
+// This many, or one for each drive if that is more, keep the sources busy when a window's size is only one or two
+// stripes. A stripe in flight can neither move nor be shared, so more would lengthen the tail: see journal/ranges.md.
+constexpr size_t kMinTransferCount = 4;
+// While the pieces of one range return, an idle thread reads the sources of the other.
+constexpr size_t kMinRangesPerIdleThread = 2;
 constexpr uint64_t kMaxWindowSizePerDrive = 64 * kMiB;
 constexpr size_t kMaxCountedDriveCount = 8;
 // The time that a fetch should take, as a multiple of the unloaded time and at most. A longer one lengthens the tail of
@@ -55,7 +58,7 @@ void TransferScheduler::Reservation::shrink_to(uint64_t byte_count) {
 TransferScheduler::TransferScheduler(AssistantPool& assistants, size_t drive_count, double share)
     : assistants_(assistants),
       max_started_task_count_(std::max(kMinStartedTasksPerThread, scale_limit(kStartedTaskCount, share))),
-      min_transfer_count_(scale_limit(kBaseTransferCount + std::min(drive_count, kMaxCountedDriveCount), share)),
+      min_transfer_count_(scale_limit(std::clamp(drive_count, kMinTransferCount, kMaxCountedDriveCount), share)),
       initial_limit_(
           {.max_size = scale_limit(kMaxWindowSizePerDrive * std::min(drive_count, kMaxCountedDriveCount), share),
            .latency_factor = kFetchTimeFactor,
@@ -165,10 +168,10 @@ TransferScheduler::Queue* TransferScheduler::select_queue(TrafficClass traffic_c
 
 void TransferScheduler::update_capacity() {
   if (capacity_ == nullptr) return;
-  size_t used_count =
-      std::ranges::any_of(queues_, [](const Queue* queue) { return queue->has_job({}); }) ? min_transfer_count_ : 0;
+  const size_t limit = std::max(min_transfer_count_, kMinRangesPerIdleThread);
+  size_t used_count = std::ranges::any_of(queues_, [](const Queue* queue) { return queue->has_job({}); }) ? limit : 0;
   for (const Window& window : windows_) used_count += window.transfer_count;
-  capacity_->unused_transfer_count = min_transfer_count_ - std::min(used_count, min_transfer_count_);
+  capacity_->unused_transfer_count = limit - std::min(used_count, limit);
 }
 
 }  // namespace dcfs::storage

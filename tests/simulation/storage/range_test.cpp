@@ -3,6 +3,7 @@
 
 #include "proto/rebuild.pb.h"
 #include "simulation/storage/storage_test.h"
+#include "storage/drives/map_queries.h"
 
 namespace dcfs::storage {
 namespace {
@@ -115,6 +116,13 @@ TEST_F(RangeTest, TheWorkerTakesOverFromAssistantsThatAreSilent) {
   start_task();
   EXPECT_LT(expect_complete_slot(), 2s);
   for (const ServerId id : {11, 12}) cluster.get_server(id).process->resume();
+}
+
+TEST_F(RangeTest, ALongTaskDoesNotWaitAgainForAssistantsWhoseRangesHang) {
+  cluster.alter_decoded_pieces = [](ServerId, BufferChain&) { return sleep_for(1h); };
+  for (ServerId source = 1; source < StorageCluster::kWidth; ++source) get_drive(source).set_extra_delay(300ms);
+  start_task();
+  EXPECT_LT(expect_complete_slot(), kBackgroundTimeout);
 }
 
 TEST_F(RangeTest, TheWorkerTakesOverFromAssistantsThatCrashOrDoNotExist) {

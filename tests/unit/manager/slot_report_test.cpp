@@ -63,7 +63,7 @@ TEST_F(SlotReportTest, ThreeLostMembersAreNotReplacedBecauseTheirGroupLooksEmpty
 }
 
 // The other workers end after 8 s, and this one after 14 s.
-TEST_F(SlotReportTest, ATaskThatProgressesAtOverHalfTheMeanRateIsNotRestarted) {
+TEST_F(SlotReportTest, ATaskIsNotRestartedIfRepeatingItsStripesCostsMore) {
   cluster.get_server(7).finishes_tasks = false;
   cluster.get_server(3).is_silent = true;
   while (cluster.get_tasks().empty()) cluster.run_for(100ms);

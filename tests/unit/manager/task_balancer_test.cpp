@@ -92,6 +92,19 @@ TEST_F(TaskBalancerTest, AssignsNoAssistantsBelowTheirFeatureLevel) {
   EXPECT_THAT(balancer.list_assistants(0), IsEmpty());
 }
 
+TEST_F(TaskBalancerTest, ASlowWorkerGivesUpATaskWithLittleProgress) {
+  add_tasks(1);
+  EXPECT_EQ(run_for_a_second(25).groups, std::vector<GroupId>{1});
+}
+
+TEST_F(TaskBalancerTest, ASlowWorkerKeepsATaskThatIsNearlyComplete) {
+  add_tasks(1);
+  for (int second = 0; second < 5; ++second) run_for_a_second(170);
+  for (int second = 0; second < 3; ++second) EXPECT_THAT(run_for_a_second(10).groups, IsEmpty());
+  EXPECT_THAT(run_for_a_second(10).groups, IsEmpty());
+  EXPECT_THAT(balancer.list_assistants(0), SizeIs(4));
+}
+
 TEST_F(TaskBalancerTest, AStalledTaskMovesAtMostThreeTimes) {
   add_tasks(1);
   for (int count = 0; count < 3; ++count) {
