@@ -232,7 +232,8 @@ Task<> IoScheduler::run_slice(std::shared_ptr<Request> request, uint64_t offset,
     request->status = status;
     direction.queues[request->class_index].erase_request(*request);
   }
-  if (--in_flight_count_ == 0) busy_time_ += now - busy_start_time_;
+  --in_flight_count_;
+  busy_time_ += now - std::exchange(busy_start_time_, now);
   in_flight_bytes_ -= length;
   if (is_probe) probe_state_ = ProbeState::kNone;
   if (--request->running_count == 0 && request->remaining_bytes == 0) request->finished.notify_all();

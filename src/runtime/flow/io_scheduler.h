@@ -58,7 +58,7 @@ class IoScheduler {
   // Bytes per second of busy time, or the paced rate of reads if that is lower.
   double get_measured_bandwidth() const;
   // The total time with at least one slice on the device.
-  Duration get_busy_time() const { return busy_time_ + (in_flight_count_ > 0 ? get_time() - busy_start_time_ : 0s); }
+  Duration get_busy_time() const { return busy_time_; }
   // Unlike the measured bandwidth, it does not fall when the operations are small.
   double get_peak_read_bandwidth() const {
     return directions_[static_cast<size_t>(Direction::kRead)].pacer.get_peak_rate();
@@ -94,7 +94,7 @@ class IoScheduler {
   BandwidthEstimator estimator_;
   uint64_t in_flight_bytes_ = 0;
   size_t in_flight_count_ = 0;
-  Duration busy_time_{};  // Without the current busy period.
+  Duration busy_time_{};  // Up to the last completion.
   TimePoint busy_start_time_;
   ProbeState probe_state_ = ProbeState::kNone;
   TimePoint next_probe_time_;
