@@ -47,6 +47,7 @@ Many commit hashes in them are not in this repository: the work between `3edd1cc
 - [Stripe I/O: hedging and rewriting without feedback](stripe-io.md)
 - [Overload costs only time](overload.md)
 - [What overload still cost on real processes](overload-causes.md)
+- [Restores that neither starve other readers nor feed their own congestion](bulk-reads.md)
 - [Overload in the simulation, and the third sweep](overload-simulation.md)
 
 ## Network

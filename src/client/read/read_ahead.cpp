@@ -16,8 +16,6 @@ constexpr uint64_t kMinWindowFromStart = 128 * kKiB;
 constexpr uint64_t kInitialWindowLimit = 4 * kMiB;
 constexpr uint64_t kMaxWindow = 64 * kMiB;
 constexpr uint64_t kMaxFetchSize = 8 * kMiB;
-// A shorter read at the start of a file is likely to be of a header or of a whole sample.
-constexpr uint64_t kMinStreamStartLength = 512 * kKiB;
 
 }  // namespace
 
@@ -44,7 +42,6 @@ Range ReadAhead::record_read(Range range, bool had_to_wait, uint64_t capacity) {
 }
 
 bool ReadAhead::is_streaming(Range range) const {
-  if (range.begin == 0) return range.get_length() >= kMinStreamStartLength;
   return std::ranges::any_of(
       streams_, [&](const Stream& stream) { return stream.prefetched_end > 0 && stream.consumed.end == range.begin; });
 }

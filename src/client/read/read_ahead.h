@@ -13,7 +13,7 @@ class ReadAhead {
   // in the cache yet. A stream takes no more than `capacity`, the prefetch memory that is still free, so that many
   // streams converge on equal shares.
   Range record_read(Range range, bool had_to_wait, uint64_t capacity);
-  // True if a read of `range` starts a large stream or continues one that prefetches. Call it before record_read().
+  // True if a read of `range` continues a stream that prefetches. Call it before record_read().
   bool is_streaming(Range range) const;
   // Tells that the last returned range was prefetched up to `end`.
   void record_prefetch(uint64_t end) { streams_.back().prefetched_end = end; }

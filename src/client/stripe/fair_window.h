@@ -34,4 +34,8 @@ class FairWindow {
   TimePoint last_wait_time_ = TimePoint::min();
 };
 
+// Scales `latency` down if a drive of `bandwidth` needs more than timeouts::kMinSilenceTimeout for `length` bytes, so
+// that a FairWindow sees the queue and not the service time.
+Duration scale_piece_latency(Duration latency, uint32_t length, uint64_t bandwidth);
+
 }  // namespace dcfs

@@ -22,17 +22,16 @@ void HedgePolicy::record_latency(TrafficClass traffic_class, uint32_t length, Du
   estimates_[get_estimate_index(traffic_class, length)].record_sample(latency);
 }
 
-Duration HedgePolicy::get_hedge_delay(TrafficClass traffic_class, uint32_t length) const {
+Duration HedgePolicy::get_hedge_delay(TrafficClass traffic_class, uint32_t length, bool is_awaited) const {
   const Duration delay = estimates_[get_estimate_index(traffic_class, length)].get_upper_bound();
-  return traffic_class == TrafficClass::kClientRead
-             ? std::max(kMinHedgeDelay, delay)
-             : std::max(timeouts::kMinSilenceTimeout, kReadAheadDelayFactor * delay);
+  return is_awaited ? std::max(kMinHedgeDelay, delay)
+                    : std::max(timeouts::kMinSilenceTimeout, kReadAheadDelayFactor * delay);
 }
 
 Duration HedgePolicy::get_slow_drive_delay(TrafficClass traffic_class, uint32_t length) const {
   // A slow drive's own replies raise the estimates, but must not delay a read by 2 s.
-  return std::clamp(kSlowDriveDelayFactor * get_hedge_delay(traffic_class, length), kMinSlowDriveDelay,
-                    timeouts::kMaxTargetLatency);
+  const Duration hedge_delay = get_hedge_delay(traffic_class, length, traffic_class == TrafficClass::kClientRead);
+  return std::clamp(kSlowDriveDelayFactor * hedge_delay, kMinSlowDriveDelay, timeouts::kMaxTargetLatency);
 }
 
 }  // namespace dcfs

@@ -15,8 +15,11 @@ class HedgePolicy {
   HedgePolicy();
 
   void record_latency(TrafficClass traffic_class, uint32_t length, Duration latency);
-  // Returns the age at which a request for `length` bytes is worth hedging.
-  Duration get_hedge_delay(TrafficClass traffic_class, uint32_t length) const;
+  Duration get_mean_latency(TrafficClass traffic_class, uint32_t length) const {
+    return estimates_[get_estimate_index(traffic_class, length)].mean;
+  }
+  // Returns the age at which a request for `length` bytes is worth hedging. `is_awaited` is false for read-ahead.
+  Duration get_hedge_delay(TrafficClass traffic_class, uint32_t length, bool is_awaited) const;
   // Returns the age at which a request for `length` bytes shows that its drive is abnormally slow.
   Duration get_slow_drive_delay(TrafficClass traffic_class, uint32_t length) const;
 

@@ -16,7 +16,7 @@
 namespace dcfs {
 
 struct ReadOptions {
-  // Classes other than kClientRead are hedged after a longer delay, and have a limit on the bytes queued per drive.
+  // Classes other than kClientRead are paced, and have a piece hedged only if it is far later than the others.
   TrafficClass traffic_class = TrafficClass::kClientRead;
   bool is_prefetch = false;  // The caller has other work meanwhile, so the transfer may run on another thread.
   InodeId inode = 0;         // For kReadAhead, where files take turns.

@@ -88,9 +88,8 @@ Task<> WriteAttempt::write_piece(uint32_t piece_index, EncodedPiece piece) {
                               reply->response.queue_delay_us() * 1us, reply->response.bandwidth()});
     pending_pieces_.erase(piece_index);
     if (pending_pieces_.size() == std::max<size_t>(layout_.get_piece_count() / 2, layout_.parity_count)) {
-      const auto bandwidth = static_cast<double>(reply->response.bandwidth());
-      const double scale = std::min(1.0, to_seconds(timeouts::kMinSilenceTimeout) * bandwidth / layout_.piece_size);
-      scaled_median_latency_ = std::chrono::duration_cast<Duration>(scale * (get_time() - start_time_));
+      scaled_median_latency_ =
+          scale_piece_latency(get_time() - start_time_, layout_.piece_size, reply->response.bandwidth());
     }
     if (pending_pieces_.size() >= layout_.parity_count) peer_latency_ = get_time() - start_time_;
     if (pending_pieces_.size() == layout_.parity_count) on_nearly_stored_();
@@ -130,7 +129,7 @@ Status WriteAttempt::check_pending_pieces() {
 
 Duration WriteAttempt::assess_pending_drive(DriveId drive) {
   DriveProber& prober = monitor_.get_prober();
-  prober.check_request(drive, start_time_);
+  prober.check_request(drive, start_time_, has_stragglers());
   const Duration elapsed = get_time() - start_time_;
   const Duration rewrite_time = has_stragglers() ? peer_latency_ : elapsed;
   // If most pieces are pending, the likely cause is this client or overload, and another group would be no faster.
@@ -138,7 +137,8 @@ Duration WriteAttempt::assess_pending_drive(DriveId drive) {
       prober.is_unresponsive(drive) && (has_stragglers() || elapsed >= timeouts::kMaxTargetLatency);
   if (prober.is_server_silent(drive)) {
     // On a congested link, a lost probe must not discard work that took much longer.
-    const bool is_lasting = prober.is_server_silent(drive, std::min(rewrite_time / 2, timeouts::kMaxTargetLatency));
+    const bool is_lasting = prober.is_server_silent(drive, std::min(rewrite_time / 2, timeouts::kMaxTargetLatency)) &&
+                            prober.is_silence_conclusive(drive);
     return is_lasting && (has_stragglers() || is_unresponsive) ? Duration::max() : 0s;
   }
   if (rewrite_time > timeouts::kMaxTargetLatency) monitor_.get_budget().record_overload();

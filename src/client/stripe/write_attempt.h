@@ -20,8 +20,7 @@ class WriteAttempt {
   Task<Result<proto::Stripe>> run(BufferChain data, WriteProgress& progress, std::function<void()> on_nearly_stored);
   const proto::Stripe& get_stripe() const { return stripe_; }
   void set_access_token(std::string token) { stripe_.set_access_token(std::move(token)); }
-  // The latency of the median piece, which a few busy drives do not affect. It is scaled down if the drive needs more
-  // than timeouts::kMinSilenceTimeout for a piece, so that it shows the queue and not the service time.
+  // The latency of the median piece, which a few busy drives do not affect, after scale_piece_latency().
   Duration get_scaled_median_latency() const { return scaled_median_latency_; }
   TimePoint get_start_time() const { return start_time_; }
 

@@ -43,18 +43,18 @@ void DriveProber::record_outcome(const proto::ServerRecord& server, DriveId driv
   }
 }
 
-void DriveProber::check_request(DriveId drive, TimePoint send_time) {
+void DriveProber::check_request(DriveId drive, TimePoint send_time, bool is_urgent) {
   const TimePoint now = get_time();
   const Duration age = now - send_time;
-  const proto::ServerRecord* server =
-      age < kMinProbeInterval ? nullptr : cluster_.get_map().find_server_of_drive(drive);
+  const Duration min_interval = is_urgent ? kMinProbeInterval : kMaxProbeInterval;
+  const proto::ServerRecord* server = age < min_interval ? nullptr : cluster_.get_map().find_server_of_drive(drive);
   if (server == nullptr) return;
   const ServerState& state = servers_[server->id()];
   if (state.probed_address) {
     if (age >= kMinStallDuration && is_server_silent(drive)) cluster_.verify_map_source();
     return;
   }
-  const Duration interval = std::clamp(age / kAgePerProbeInterval, kMinProbeInterval, kMaxProbeInterval);
+  const Duration interval = std::clamp(age / kAgePerProbeInterval, min_interval, kMaxProbeInterval);
   const TimePoint drive_report_time = std::max({send_time, drives_[drive].reply_time, state.report_time});
   const bool is_due = now >= health_->get_last_answer_time(server->data_address()) + interval ||
                       now >= drive_report_time + std::max(interval, kMinStallDuration);
@@ -69,12 +69,16 @@ bool DriveProber::is_server_silent(DriveId drive, Duration min_duration) const {
   return server != nullptr && health_->is_silent(server->data_address(), min_duration);
 }
 
+bool DriveProber::is_silence_conclusive(DriveId drive) const {
+  return is_server_silent(drive, health_->estimate_congestion_silence());
+}
+
 bool DriveProber::is_unresponsive(DriveId drive) const {
   if (probes_.get_task_count() == 0) return false;
   const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(drive);
   const auto state = server == nullptr ? servers_.end() : servers_.find(server->id());
   if (state == servers_.end() || !state->second.probed_address) return false;
-  if (health_->is_silent(server->data_address(), timeouts::kStallTimeout)) return true;
+  if (health_->is_silent(server->data_address(), timeouts::kStallTimeout) && is_silence_conclusive(drive)) return true;
   const auto stall = state->second.stalls.find(drive);
   return stall != state->second.stalls.end() && stall->second >= timeouts::kStallTimeout &&
          (stall->second >= kMaxStallDuration || stalled_drives_.estimate_delay(drive) > 0s);

@@ -22,11 +22,14 @@ class DriveProber {
   // Records how a call to `drive` ended.
   void record_outcome(const proto::ServerRecord& server, DriveId drive, ErrorCode code);
   // Call it regularly while a request that was sent at `send_time` is outstanding. Probes the server of `drive` when
-  // that is due, and has the map verified if the server is silent.
-  void check_request(DriveId drive, TimePoint send_time);
+  // that is due, and has the map verified if the server is silent. `is_urgent` is false while no answer would change
+  // what the caller does. The request then gets only the probes that show its progress.
+  void check_request(DriveId drive, TimePoint send_time, bool is_urgent = true);
 
   // True from `min_duration` after a probe is overdue or a connection fails, until the server answers.
   bool is_server_silent(DriveId drive, Duration min_duration = 0s) const;
+  // Whether the server has been silent for longer than congestion has recently silenced live ones.
+  bool is_silence_conclusive(DriveId drive) const;
   // Whether the server's silence, or a stall of the drive, has lasted so long that the drive counts as dead.
   bool is_unresponsive(DriveId drive) const;
   // Returns the last time at which this client's requests to `drive` are known to have advanced.

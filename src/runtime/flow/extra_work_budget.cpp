@@ -25,10 +25,8 @@ struct Price {
   uint64_t reserve = 0;  // The balance that must remain.
 };
 
-// Indexed by ExtraWork. A handshake takes about the processor time of a 1 MiB transfer. Most hedges gain little, so
-// they may add only 1/32 to the traffic.
+// Indexed by ExtraWork. Most hedges gain little, so they may add only 1/32 to the traffic.
 constexpr auto kPrices = std::to_array<Price>({{.fixed_cost = 8 * kKiB},
-                                               {.fixed_cost = kMiB},
                                                {.fixed_cost = 2 * kKiB, .reserve = kControlReserve / 2},
                                                {.reserve = kControlReserve},
                                                {.cost_per_byte = 32, .reserve = kRerouteReserve}});
@@ -42,10 +40,6 @@ bool ExtraWorkBudget::try_spend(ExtraWork work, uint64_t bytes) {
   if (balance_ < price.reserve + price.get_cost(bytes)) return false;
   balance_ -= price.get_cost(bytes);
   return true;
-}
-
-void ExtraWorkBudget::refund(ExtraWork work, uint64_t bytes) {
-  record_prompt_transfer(kPrices[static_cast<size_t>(work)].get_cost(bytes));
 }
 
 void ExtraWorkBudget::record_prompt_transfer(uint64_t bytes) {

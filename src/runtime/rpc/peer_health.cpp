@@ -1,6 +1,8 @@
 #include "runtime/rpc/peer_health.h"
 
 #include <algorithm>
+#include <functional>
+#include <utility>
 
 #include "common/timeouts.h"
 #include "runtime/async/executor.h"
@@ -13,6 +15,8 @@ constexpr int kAveragedSampleCount = 16;
 constexpr size_t kMaxFaultyPeerCount = 2;
 // Each this many peers that owe an answer add timeouts::kMinSilenceTimeout to the silence timeout.
 constexpr size_t kPeersPerTimeoutStep = 8;
+// A late answer is evidence of congestion for this long.
+constexpr Duration kLateAnswerLifetime = 2 * timeouts::kMaxSilenceTimeout;
 // Sending a small frame normally takes microseconds.
 constexpr Duration kSlowSendDuration = 500us;
 
@@ -35,8 +39,25 @@ void PeerHealth::record_answer(const std::string& address) {
     if (latency < timeout || probed_peer_count_ > kMaxFaultyPeerCount) {
       probe_latency_.record_sample(std::min(latency, 2 * timeout));
     }
+    if (latency >= timeout) record_late_answer(peer);
   }
   stop_waiting(peer);
+}
+
+void PeerHealth::record_late_answer(const Peer& peer) {
+  const TimePoint now = peer.last_answer_time;
+  if (now >= std::exchange(last_late_answer_time_, now) + kLateAnswerLifetime) first_late_answer_time_ = now;
+  // The silences of one outage overlap, however many peers it affects.
+  if (*peer.probe_time < first_late_answer_time_) return;
+  const Duration latency = now - *peer.probe_time;
+  std::erase_if(late_answers_, [&](const LateAnswer& answer) {
+    return now >= answer.time + kLateAnswerLifetime || (answer.peer == &peer && answer.latency <= latency);
+  });
+  if (std::ranges::count(late_answers_, &peer, &LateAnswer::peer) == 0) {
+    late_answers_.insert(std::ranges::upper_bound(late_answers_, latency, std::greater(), &LateAnswer::latency),
+                         {&peer, now, latency});
+  }
+  if (late_answers_.size() > kMaxFaultyPeerCount) budget_.record_overload();
 }
 
 void PeerHealth::record_send_duration(Duration duration) {
@@ -80,6 +101,17 @@ bool PeerHealth::is_silent(const std::string& address, Duration min_duration) co
 Duration PeerHealth::get_silence_timeout() const {
   const std::scoped_lock lock(mutex_);
   return compute_silence_timeout();
+}
+
+Duration PeerHealth::estimate_congestion_silence() const {
+  const std::scoped_lock lock(mutex_);
+  size_t peer_count = 0;
+  for (const LateAnswer& answer : late_answers_) {
+    if (get_time() >= answer.time + kLateAnswerLifetime || ++peer_count <= kMaxFaultyPeerCount) continue;
+    // TCP doubles its retransmission timeout with each loss.
+    return std::min(2 * answer.latency, timeouts::kMaxSilenceTimeout);
+  }
+  return 0s;
 }
 
 void PeerHealth::start_waiting(Peer& peer) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <unordered_map>
+#include <vector>
 
 #include "runtime/flow/extra_work_budget.h"
 #include "runtime/flow/windowed_minimum.h"
@@ -44,6 +45,9 @@ class PeerHealth {
   // The age at which a probe is overdue. It grows with the latency of answered probes and with the number of peers that
   // owe an answer, since the likely cause of either is this process or its link.
   Duration get_silence_timeout() const;
+  // For how long beyond the silence timeout a live peer may now be silent, because congestion loses its packets. It is
+  // 0 unless several peers have recently answered after a silence, and not all at the end of one outage.
+  Duration estimate_congestion_silence() const;
 
   // The time that this process took to send one control request.
   void record_send_duration(Duration duration);
@@ -58,7 +62,13 @@ class PeerHealth {
     std::optional<TimePoint> probe_time;  // Set while the peer owes an answer.
     bool has_failed_connection = false;
   };
+  struct LateAnswer {
+    const Peer* peer = nullptr;
+    TimePoint time;
+    Duration latency{};
+  };
 
+  void record_late_answer(const Peer& peer);
   void start_waiting(Peer& peer);
   void stop_waiting(Peer& peer);
   Duration compute_silence_timeout() const;
@@ -67,6 +77,10 @@ class PeerHealth {
   std::unordered_map<std::string, Peer> peers_;
   std::atomic<size_t> probed_peer_count_ = 0;
   LatencyEstimate probe_latency_;
+  // The first and the last answer after a silence, in a series without a long gap.
+  TimePoint first_late_answer_time_ = TimePoint::min();
+  TimePoint last_late_answer_time_ = TimePoint::min();
+  std::vector<LateAnswer> late_answers_;  // To probes since the first. The longest for each peer, by falling latency.
   WindowedMinimum min_send_duration_{200ms};
   std::atomic<bool> has_slow_processor_ = false;
   ExtraWorkBudget budget_;

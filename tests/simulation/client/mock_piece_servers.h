@@ -20,6 +20,7 @@ class MockPieceServer {
     service_.add_method<proto::ReadPiece>(Role::kClient, std::bind_front(&MockPieceServer::read_piece, this));
     service_.add_method<proto::WritePiece>(Role::kClient, std::bind_front(&MockPieceServer::write_piece, this));
     service_.add_method<proto::VerifyPieces>(Role::kClient, std::bind_front(&MockPieceServer::verify_pieces, this));
+    service_.add_method<proto::ProbeDrives>(Role::kClient, std::bind_front(&MockPieceServer::probe_drives, this));
   }
 
   std::map<StripeId, EncodedPiece> pieces;
@@ -30,6 +31,7 @@ class MockPieceServer {
   uint64_t read_bytes = 0;
   uint64_t written_bytes = 0;
   uint64_t reported_piece_count = 0;
+  uint64_t probe_count = 0;
   Duration max_queue_delay{};
 
  private:
@@ -82,6 +84,11 @@ class MockPieceServer {
   Task<Result<proto::VerifyPieces::Response>> verify_pieces(proto::VerifyPieces::Request request, CallContext&) {
     reported_piece_count += request.pieces_size();
     co_return proto::VerifyPieces::Response();
+  }
+
+  Task<Result<proto::ProbeDrives::Response>> probe_drives(proto::ProbeDrives::Request, CallContext&) {
+    ++probe_count;
+    co_return proto::ProbeDrives::Response();
   }
 
   const ClusterMap& map_;

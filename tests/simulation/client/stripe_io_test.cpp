@@ -244,6 +244,31 @@ TEST_F(StripeIo, SaturationCausesFewHedges) {
   EXPECT_LT(take_total(&MockPieceServer::read_bytes), 1.15 * kReaderCount * kReadCount * kCellSize);
 }
 
+TEST_F(StripeIo, BulkTransfersWhosePiecesAreAllLateCauseNoProbesOrExtraReads) {
+  const proto::Stripe stripe = write_stripe(8 * kMiB);
+  for (const auto& server : servers_.get_members()) server->bandwidth = 2 * kMiB;
+  write_stripe(8 * kMiB);
+  EXPECT_LE(take_total(&MockPieceServer::probe_count), 2);
+  const auto read_ahead = [&] { return client_->reader.read(stripe, 0, 8 * kMiB, {TrafficClass::kReadAhead}); };
+  EXPECT_TRUE(simulator_.run_task(process_, read_ahead).is_ok());
+  EXPECT_LE(take_total(&MockPieceServer::probe_count), 2);
+  EXPECT_EQ(take_total(&MockPieceServer::read_bytes), 8 * kMiB);
+}
+
+TEST_F(StripeIo, AReadIsNotReconstructedAtAHigherCostThanItsDelay) {
+  const proto::Stripe stripe = write_stripe(8 * kMiB);
+  for (const auto& server : servers_.get_members()) server->bandwidth = 2 * kMiB;
+  for (uint32_t index = 0; index < 64; ++index) time_read(stripe, index * kCellSize, kCellSize);
+  simulator_.run_for(10s);
+  take_total(&MockPieceServer::read_bytes);
+  // Its cell takes 3 times as long as the others, and a repair reads 4.5 cells.
+  get_holder(stripe, 0).bandwidth = 2 * kMiB / 3;
+  time_read(stripe, 0, kCellSize);
+  EXPECT_EQ(take_total(&MockPieceServer::read_bytes), kCellSize);
+  get_holder(stripe, 0).bandwidth = 10 * kKiB;
+  EXPECT_LT(time_read(stripe, 0, kCellSize), 1s);
+}
+
 TEST_F(StripeIo, LargeReadsWaitForMemoryAndSmallOnesPassThem) {
   constexpr uint64_t kMemoryLimit = 8 * kMiB;
   const proto::Stripe stripe = write_stripe(kMiB);

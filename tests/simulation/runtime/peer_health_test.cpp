@@ -48,13 +48,40 @@ TEST_F(PeerHealthTest, ManyOverdueProbesOrSlowAnswersExtendTheSilenceTimeout) {
   });
 }
 
+TEST_F(PeerHealthTest, RepeatedSilencesOfSeveralLivePeersShowCongestion) {
+  run([&]() -> Task<> {
+    for (const std::string peer : {"a", "a", "a", "b", "c"}) {
+      EXPECT_EQ(health_.estimate_congestion_silence(), 0s);
+      health_.record_probe(peer);
+      co_await sleep_for(400ms);
+      health_.record_answer(peer);
+    }
+    EXPECT_EQ(health_.estimate_congestion_silence(), 800ms);
+    EXPECT_EQ(exhaust_budget(ExtraWork::kHedge, kBlockSize), 0);
+    co_await sleep_for(2 * timeouts::kMaxSilenceTimeout);
+    EXPECT_EQ(health_.estimate_congestion_silence(), 0s);
+  });
+}
+
+TEST_F(PeerHealthTest, TheEndOfOneOutageShowsNoCongestion) {
+  run([&]() -> Task<> {
+    for (int index = 0; index < 6; ++index) health_.record_probe(std::to_string(index));
+    co_await sleep_for(1s);
+    for (int index = 0; index < 6; ++index) {
+      health_.record_answer(std::to_string(index));
+      co_await sleep_for(100ms);
+    }
+    EXPECT_EQ(health_.estimate_congestion_silence(), 0s);
+  });
+}
+
 TEST_F(PeerHealthTest, HedgesLeaveBudgetForReroutingAndReroutingForRetries) {
   run([&]() -> Task<> {
     EXPECT_GT(exhaust_budget(ExtraWork::kHedge, kBlockSize), 0);
     EXPECT_GE(exhaust_budget(ExtraWork::kReroute, kMiB), 30);
     EXPECT_GE(exhaust_budget(ExtraWork::kRetry), 1000);
     co_await sleep_for(1s);
-    EXPECT_EQ(exhaust_budget(ExtraWork::kConnection), 2);
+    EXPECT_EQ(exhaust_budget(ExtraWork::kRetry), 256);
   });
 }
 

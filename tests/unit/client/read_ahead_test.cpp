@@ -30,10 +30,9 @@ TEST(ReadAheadTest, TheWindowGrowsOnlyWhileTheReaderWaitsAndThereIsSpace) {
   EXPECT_EQ(measure_window(true, 2 * kMiB), 2 * kMiB);
 }
 
-TEST(ReadAheadTest, OnlyLargeFirstReadsAndTheirContinuationsAreStreams) {
+TEST(ReadAheadTest, OnlyContinuationsOfPrefetchedRangesAreStreams) {
   ReadAhead read_ahead;
   EXPECT_FALSE(read_ahead.is_streaming({0, kBlockSize}));
-  EXPECT_TRUE(read_ahead.is_streaming({0, kMiB}));
   simulate_read(read_ahead, 0, true);
   simulate_read(read_ahead, kGiB, true);
   EXPECT_TRUE(read_ahead.is_streaming({kMiB, 2 * kMiB}));

@@ -1,6 +1,4 @@
 // Overload costs only time: a queue that advances causes no error and no extra work.
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 #include <set>
 
@@ -168,7 +166,6 @@ TEST_F(OverloadTest, AMinuteOfQueuedReadsEndsWithoutErrorsOrExtraReads) {
   EXPECT_LT(count_read_bytes(client), 1.1 * kChunkCount * kMiB);
 }
 
-// Expected to fail. See journal/open-client-limits.md.
 TEST_F(OverloadTest, ManyRestoresDelayAnotherReadByAtMost2Seconds) {
   constexpr uint32_t kServerCount = 12;
   start_cluster(kServerCount, 1, "1MiB");
@@ -187,7 +184,7 @@ TEST_F(OverloadTest, ManyRestoresDelayAnotherReadByAtMost2Seconds) {
   cluster_->run_for(100ms);
   spawn_reader(reader, handle, 0, 128 * kKiB);
   wait_until_idle();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_read_latency_, 2s), "max_read_latency_");
+  EXPECT_LE(max_read_latency_, 2s);
 }
 
 TEST_F(OverloadTest, RepliesThatCrossASlowLinkAreProgress) {
