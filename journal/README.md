@@ -28,6 +28,7 @@ Many commit hashes in them are not in this repository: the work between `3edd1cc
 - [Layout: the group table and the rebuild plan](layout.md)
 - [Rebuilding faster than Reed-Solomon allows](clay.md)
 - [Rebuild speed and reader latency](rebuild-speed.md)
+- [One load signal, and the bytes of a rebuild](load-signal.md)
 - [The rebuild worker](rebuild-worker.md)
 - [Ranges, assistants and the balancing of tasks](ranges.md)
 - [Preparing a rebuild during the grace period](rebuild-preparation.md)

@@ -24,6 +24,7 @@ int main(int argument_count, char** arguments) {
   app.add_option_function<int>("--slowdown-delay-s", [&](int seconds) { scenario.slowdown_delay = seconds * 1s; });
   app.add_option_function<int>("--second-loss-delay-s",
                                [&](int seconds) { scenario.second_loss_delay = seconds * 1s; });
+  app.add_option_function<int>("--max-pause-ms", [&](int milliseconds) { scenario.max_pause = milliseconds * 1ms; });
   CLI11_PARSE(app, argument_count, arguments);
 
   const Result<UnevenRebuildFigures> figures = measure_uneven_rebuild(scenario);
@@ -33,8 +34,9 @@ int main(int argument_count, char** arguments) {
   }
   const std::vector<double>& finish_seconds = figures->finish_seconds;
   fmt::print(
-      "ratio {:.2f}: {:.1f} s, limit {:.1f} s; 50% of the workers {:.1f} s, 90% {:.1f} s; link bytes {:.2f}; p99 ratio "
-      "{:.2f}\n",
+      "ratio {:.2f}: {:.1f} s, limit {:.1f} s; 50% of the workers {:.1f} s, 90% {:.1f} s; p99 ratio {:.2f}; "
+      "link bytes {:.2f} (omission {:.2f}, failure {:.2f}, discarded {:.2f}), with headers and control {:.2f}\n",
       figures->get_limit_ratio(), figures->seconds, figures->limit_seconds, finish_seconds[finish_seconds.size() / 2],
-      finish_seconds[finish_seconds.size() * 9 / 10], figures->link_bytes_per_rebuilt_byte, figures->p99_ratio);
+      finish_seconds[finish_seconds.size() * 9 / 10], figures->p99_ratio, figures->link_bytes_per_rebuilt_byte,
+      figures->received.omission, figures->received.failure, figures->received.discarded, figures->received.total);
 }

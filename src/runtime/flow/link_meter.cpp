@@ -10,7 +10,7 @@ namespace dcfs {
 namespace {
 
 constexpr Duration kThroughputSampleInterval = 100ms;
-constexpr Duration kThroughputHalfLife = 1s;
+constexpr Duration kThroughputHalfLife = 4s;
 
 }  // namespace
 

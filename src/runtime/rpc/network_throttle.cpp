@@ -7,9 +7,10 @@
 namespace dcfs {
 namespace {
 
-// The bucket holds the larger of the two, so that a timer which fires late loses no bandwidth.
-constexpr uint64_t kMinBurstBytes = 32 * kKiB;
+// A bucket holds this much time, so that a timer which fires late loses no bandwidth.
 constexpr Duration kMinBurstTime = 1ms;
+// The two links of a path carry a fragment at the same time, so only the sender's delays it by its transfer time.
+constexpr uint64_t kInboundBurstBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -31,7 +32,8 @@ class NetworkThrottle::ThrottledConnection : public Connection {
  private:
   Task<Status> delay_and_send(std::vector<Frame> frames) {
     for (Frame& frame : frames) {
-      const TimePoint time = throttle_.reserve_bytes(throttle_.outbound_idle_time_, frame.get_size());
+      const TimePoint time =
+          throttle_.reserve_bytes(throttle_.outbound_idle_time_, frame.get_size(), /*burst_bytes=*/0);
       if (time > get_time()) co_await sleep_until(time);
       std::vector<Frame> batch;
       batch.push_back(std::move(frame));
@@ -44,7 +46,7 @@ class NetworkThrottle::ThrottledConnection : public Connection {
     DCFS_CO_ASSIGN_OR_RETURN(Frame frame, co_await connection_->receive());
     // The time that it waited behind the previous frame is part of the modelled link's delay.
     frame.first_byte_wait = frame.last_byte_wait = std::min(frame.last_byte_wait, get_time() - last_delay_end_time_);
-    const TimePoint time = throttle_.reserve_bytes(throttle_.inbound_idle_time_, frame.get_size());
+    const TimePoint time = throttle_.reserve_bytes(throttle_.inbound_idle_time_, frame.get_size(), kInboundBurstBytes);
     if (time > get_time()) {
       co_await sleep_until(last_delay_end_time_ = time);
       frame.first_byte_wait = frame.last_byte_wait += get_time() - time;
@@ -62,7 +64,7 @@ std::unique_ptr<Connection> NetworkThrottle::wrap_connection(std::unique_ptr<Con
   return std::make_unique<ThrottledConnection>(std::move(connection), *this);
 }
 
-TimePoint NetworkThrottle::reserve_bytes(TimePoint& idle_time, uint64_t byte_count) {
+TimePoint NetworkThrottle::reserve_bytes(TimePoint& idle_time, uint64_t byte_count, uint64_t burst_bytes) {
   const auto bytes_per_second = static_cast<double>(bytes_per_second_);
   if (bytes_per_second == 0) return TimePoint::min();
   const auto get_transfer_time = [&](uint64_t bytes) {
@@ -70,7 +72,7 @@ TimePoint NetworkThrottle::reserve_bytes(TimePoint& idle_time, uint64_t byte_cou
   };
   const std::lock_guard lock(mutex_);
   idle_time = std::max(idle_time, get_time()) + get_transfer_time(byte_count);
-  return idle_time - std::max(get_transfer_time(kMinBurstBytes), kMinBurstTime);
+  return idle_time - std::max(get_transfer_time(burst_bytes), kMinBurstTime);
 }
 
 }  // namespace dcfs

@@ -22,7 +22,7 @@ class NetworkThrottle {
   class ThrottledConnection;
 
   // Adds `byte_count` to the queue that is empty at `idle_time`, and returns the time at which they have passed.
-  TimePoint reserve_bytes(TimePoint& idle_time, uint64_t byte_count);
+  TimePoint reserve_bytes(TimePoint& idle_time, uint64_t byte_count, uint64_t burst_bytes);
 
   std::atomic<uint64_t> bytes_per_second_ = 0;
   std::mutex mutex_;

@@ -269,15 +269,24 @@ TransferPath StripeFetch::get_path(const PieceSource& source, WaitKind wait_kind
 
 double StripeFetch::compute_max_price(const PieceSource& source, WaitKind wait_kind) const {
   const uint64_t byte_count = required_blocks_[source.piece_index].count() * kBlockSize;
-  double price_sum = 0;
+  double highest_price = 0;
+  double mean_price = 0;
   for (const PieceSource& other : sources_) {
-    if (other != source) price_sum += get_path(other, wait_kind).compute_price(byte_count);
+    if (other == source) continue;
+    const double price = get_path(other, wait_kind).compute_price(byte_count);
+    highest_price = std::max(highest_price, price);
+    mean_price += price / static_cast<double>(sources_.size() - 1);
   }
-  // Without one half, a repair needs the other half from each other source.
-  const auto other_count = static_cast<double>(sources_.size() - 1);
-  const double read_count = is_repairing() ? other_count : kReplacementPriceFactor;
-  const ResourceLoad own_link = cluster_.get_endpoint().measure_link_load(request_.traffic_class).inbound;
-  return read_count * price_sum / other_count + (read_count - 1) * compute_price(own_link, byte_count);
+  const double own_price =
+      compute_price(cluster_.get_endpoint().measure_link_load(request_.traffic_class).inbound, byte_count);
+  // A decode needs one spare piece instead.
+  if (!is_repairing()) return kReplacementPriceFactor * mean_price + (kReplacementPriceFactor - 1) * own_price;
+  // A repair needs the other half from each other source. Prices vary from one reply to the next, so with their mean, a
+  // source would often be omitted at the expense of another that is as slow: see journal/load-signal.md.
+  const double read_count = request_.layout.data_count;
+  const double price = read_count * (highest_price + own_price);
+  // Omitting a source that has accepted its read saves only time: the bytes still load it, and are then discarded.
+  return wait_kind == WaitKind::kMeasured ? read_count * price : price;
 }
 
 bool StripeFetch::is_bottleneck(const PieceSource& source, WaitKind wait_kind) const {

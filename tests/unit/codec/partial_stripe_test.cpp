@@ -57,6 +57,34 @@ class PartialStripeTest : public testing::TestWithParam<CodecId> {
   std::vector<PieceRange> pieces;
 };
 
+TEST_P(PartialStripeTest, MergedRangesHaveOnlyTheChecksumsOfTheBlocksThatTheyHad) {
+  const auto omit_blocks = [&](const PieceRange& piece, const BlockSet& omitted) {
+    BufferChain blocks;
+    std::string checksums = piece.checksums;
+    for (uint32_t block = 0; block < kBlockCount; ++block) {
+      if (omitted[block]) {
+        checksums[block * layout.get_checksum_stride(piece.piece_index)] ^= 1;
+      } else {
+        blocks.push_back(piece.slice(block * kBlockSize, kBlockSize));
+      }
+    }
+    return PieceRange{piece.piece_index, 0, flatten_chain(blocks), checksums, omitted};
+  };
+  for (const PieceRange& piece : pieces) {
+    std::array<BlockSet, 3> omitted;
+    for (uint32_t block = 0; block < kBlockCount; ++block) {
+      for (BlockSet& blocks : omitted) blocks[block] = random() % 2 == 0;
+    }
+    omitted[2] &= ~(omitted[0] & omitted[1]);
+    const PieceRange part = merge_piece_ranges(layout, omit_blocks(piece, omitted[0]), omit_blocks(piece, omitted[1]));
+    EXPECT_EQ(part.omitted, omitted[0] & omitted[1]);
+    EXPECT_EQ(verify_piece_range(kPartialStripe, layout, part).get_message(), "");
+    const PieceRange whole = merge_piece_ranges(layout, part, omit_blocks(piece, omitted[2]));
+    EXPECT_EQ(whole.data.get_string_view(), piece.data.get_string_view());
+    EXPECT_EQ(whole.checksums, piece.checksums);
+  }
+}
+
 TEST_P(PartialStripeTest, RestoresAnyDamageOfTwoPiecesInEachCodeword) {
   for (int round = 0; round < 30; ++round) {
     StripeBlocks damage(pieces.size());

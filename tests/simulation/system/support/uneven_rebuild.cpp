@@ -45,8 +45,7 @@ class UnevenRebuild {
 
     cluster_.get_server(lost_server_).process->pause();
     cluster_.wait_for_server_state(lost_server_, proto::OUT);
-    DCFS_ASSIGN_OR_RETURN(UnevenRebuildFigures figures, observe_rebuild());
-    figures.p99_ratio = take_p99_seconds() / healthy_p99;
+    DCFS_ASSIGN_OR_RETURN(UnevenRebuildFigures figures, observe_rebuild(healthy_p99));
     for (SimulatedClient* reader : readers) cluster_.crash_client(*reader);
     DCFS_RETURN_IF_ERROR(read_error_);
     DCFS_RETURN_IF_ERROR(verify_files());
@@ -166,7 +165,44 @@ class UnevenRebuild {
     return latencies.empty() ? 1 : to_seconds(latencies[latencies.size() * 99 / 100]);
   }
 
-  Result<UnevenRebuildFigures> observe_rebuild() {
+  void schedule_pause(ServerId id) {
+    const Duration delay(simulator_.get_random()() % scenario_.max_pause.count());
+    simulator_.schedule_event(simulator_.get_time() + delay, [this, id] {
+      SimulatedProcess& process = *cluster_.get_server(id).process;
+      if (process.is_paused()) {
+        process.resume();
+      } else if (is_rebuilding_) {
+        process.pause();
+      }
+      if (is_rebuilding_) schedule_pause(id);
+    });
+  }
+
+  uint64_t count_received_bytes() {
+    uint64_t byte_count = 0;
+    for (ServerId id = 0; id < lost_server_; ++id)
+      byte_count += simulator_.get_received_bytes(cluster_.get_server(id).host);
+    return byte_count;
+  }
+
+  static ReceivedByteRatios divide_received_bytes(const RebuildStatus& status, uint64_t total_bytes) {
+    const auto divide = [&](uint64_t bytes) {
+      return static_cast<double>(bytes) / static_cast<double>(status.rebuilt_bytes());
+    };
+    ReceivedByteRatios ratios{.total = divide(total_bytes)};
+    for (const auto& server : status.servers()) {
+      const proto::RebuildTraffic& traffic = server.rebuild_traffic();
+      ratios.omission += divide(traffic.omission_bytes());
+      ratios.failure += divide(traffic.failure_bytes());
+      ratios.discarded += divide(traffic.abandoned_bytes() + traffic.late_bytes());
+    }
+    return ratios;
+  }
+
+  Result<UnevenRebuildFigures> observe_rebuild(double healthy_p99) {
+    const uint64_t start_bytes = count_received_bytes();
+    is_rebuilding_ = true;
+    for (ServerId id = 7; id + 1 < lost_server_ && scenario_.max_pause > 0s; id += 4) schedule_pause(id);
     latencies_.clear();
     TimePoint start_time = simulator_.get_time();
     if (scenario_.second_loss_delay) {
@@ -203,6 +239,8 @@ class UnevenRebuild {
     if (!cluster_.wait_for_status(has_ended, kRebuildTimeout))
       return Status(ErrorCode::kTimeout, "the rebuild did not end");
 
+    is_rebuilding_ = false;
+    const uint64_t received_bytes = count_received_bytes() - start_bytes;
     const auto rebuilt_bytes = static_cast<double>(cluster_.get_status()->rebuilt_bytes());
     const double write_factor = scenario_.are_drives_the_limit ? 1 : 0;
     const double traffic = scenario_.second_loss_delay
@@ -211,6 +249,10 @@ class UnevenRebuild {
     figures.limit_seconds = traffic / (sum_bandwidths(survivor_count) - get_read_rate());
     figures.link_bytes_per_rebuilt_byte = static_cast<double>(link_bytes) / rebuilt_bytes;
     std::ranges::sort(figures.finish_seconds);
+    figures.p99_ratio = take_p99_seconds() / healthy_p99;
+    // The counters arrive with the next heartbeats.
+    if (!scenario_.second_loss_delay) simulator_.run_for(1s + scenario_.max_pause);
+    figures.received = divide_received_bytes(*cluster_.get_status(), received_bytes);
     return figures;
   }
 
@@ -218,6 +260,7 @@ class UnevenRebuild {
   const ServerId lost_server_ = scenario_.server_count - 1;
   const Buffer data_ = make_test_data(kStripesPerFile * kClayDataCount * scenario_.piece_size, scenario_.seed);
   uint32_t file_count_ = 0;
+  bool is_rebuilding_ = false;
   std::vector<InodeId> read_inodes_;
   std::vector<Duration> latencies_;
   Status read_error_;

@@ -19,8 +19,19 @@ struct UnevenRebuildScenario {
   uint32_t slowdown = 1;
   bool slows_only_inbound = false;
   Duration slowdown_delay{};  // From the start of the rebuild. If it is 0, the servers are slow throughout.
+  // If it is not 0, every fourth server spends half of the rebuild in pauses of up to this length, as under steal time.
+  Duration max_pause{};
   // From the start of the rebuild. The figures then describe the time in which stripes have no spare piece.
   std::optional<Duration> second_loss_delay;
+};
+
+// What the survivors have received for each rebuilt byte. The last three are parts of the payloads, as in
+// proto::RebuildTraffic.
+struct ReceivedByteRatios {
+  double total = 0;  // With frame headers, requests and control traffic.
+  double omission = 0;
+  double failure = 0;
+  double discarded = 0;  // Abandoned or late.
 };
 
 struct UnevenRebuildFigures {
@@ -29,6 +40,7 @@ struct UnevenRebuildFigures {
   double p99_ratio = 0;
   double link_bytes_per_rebuilt_byte = 0;
   std::vector<double> finish_seconds;  // Of each survivor's last rebuilt piece, in ascending order.
+  ReceivedByteRatios received;
 
   double get_limit_ratio() const { return seconds / limit_seconds; }
 };
