@@ -5,7 +5,20 @@
 namespace dcfs {
 namespace {
 
-// Three servers of an 8+2 cluster are lost. Each file is one stripe of three pieces, so some lie entirely on them.
+std::vector<ServerId> list_piece_servers(SimulatedCluster& cluster, TestClient& client, const std::string& name) {
+  const InodeId inode = client.lookup(name)->inode_id();
+  const proto::Stripe stripe = client.run([&](FileSystem& files) { return files.list_extents(inode); })->at(0).stripe();
+  const StripeLayout layout = *parse_layout(stripe.layout());
+  const ClusterMap& map = cluster.get_administrator().cluster->get_map();
+  std::vector<ServerId> ids;
+  for (uint32_t index = 0; index < layout.get_piece_count(); ++index) {
+    const auto slot = static_cast<int>(layout.get_slot(stripe.id(), index));
+    ids.push_back(map.find_server_of_drive(map.get_groups().find(stripe.group_id())->drive_ids(slot))->id());
+  }
+  return ids;
+}
+
+// Three servers of an 8+2 cluster are lost. Each file is one stripe of four pieces, and some have three on them.
 class ExcessLossTest : public testing::Test, public OperationsFixture {
  protected:
   static constexpr size_t kFileCount = 3000;
@@ -13,9 +26,15 @@ class ExcessLossTest : public testing::Test, public OperationsFixture {
   ExcessLossTest() : OperationsFixture({.server_count = 15, .settings = {{"metadata.shards", "1"}}}) {
     write_files(kFileCount, 32 * kKiB);
     const ClusterStatus::Response status = get_status();
-    victims.push_back(cluster.find_leader(kManagerRaftGroup));
-    for (ServerId id = 0; victims.size() < 3; ++id) {
-      if (std::ranges::count(status.replica_servers(), id) == 0) victims.push_back(id);
+    const ServerId leader = cluster.find_leader(kManagerRaftGroup);
+    TestClient client(cluster);
+    for (size_t index = 0; victims.size() < 3; ++index) {
+      const std::vector<ServerId> servers = list_piece_servers(cluster, client, std::to_string(index));
+      if (std::ranges::count(servers, leader) == 0) continue;
+      victims = {leader};
+      for (const ServerId id : servers) {
+        if (victims.size() < 3 && std::ranges::count(status.replica_servers(), id) == 0) victims.push_back(id);
+      }
     }
   }
 
@@ -97,7 +116,7 @@ class LastPieceTest : public testing::Test, public OperationsFixture {
     const auto has_replica = [&](ServerId id) { return std::ranges::count(status.replica_servers(), id) > 0; };
     for (size_t index = kShortFileCount; servers.empty(); ++index) {
       write_files(1, 32 * kKiB);
-      servers = list_piece_servers(client, std::to_string(index));
+      servers = list_piece_servers(cluster, client, std::to_string(index));
       ASSERT_EQ(servers.size(), 4);
       if (std::ranges::count_if(servers, has_replica) <= 2) continue;
       servers.clear();
@@ -110,20 +129,6 @@ class LastPieceTest : public testing::Test, public OperationsFixture {
     remove_files(lost_files);
     run_for(35s);
     ASSERT_EQ(get_status().unavailable_count(), 1);
-  }
-
-  std::vector<ServerId> list_piece_servers(TestClient& client, const std::string& name) {
-    const InodeId inode = client.lookup(name)->inode_id();
-    const proto::Stripe stripe =
-        client.run([&](FileSystem& files) { return files.list_extents(inode); })->at(0).stripe();
-    const StripeLayout layout = *parse_layout(stripe.layout());
-    const ClusterMap& map = cluster.get_administrator().cluster->get_map();
-    std::vector<ServerId> ids;
-    for (uint32_t index = 0; index < layout.get_piece_count(); ++index) {
-      const auto slot = static_cast<int>(layout.get_slot(stripe.id(), index));
-      ids.push_back(map.find_server_of_drive(map.get_groups().find(stripe.group_id())->drive_ids(slot))->id());
-    }
-    return ids;
   }
 
   void expect_lasting_unavailability() {
