@@ -33,7 +33,7 @@ struct MountState {
         nested_mounts(file_system, nodes, file_locations, notifier, channel.get_mount_point()),
         truncations(file_system, channel, sizes),
         pages(file_system, channel, notifier, sizes, truncations, std::move(memory)),
-        raised_sizes(file_system, channel, notifier, pages, sizes),
+        raised_sizes(file_system, channel.get_restart_memory(), pages, sizes),
         directory_timeouts(file_system, channel.get_descriptor(), nodes, ownerships, pages),
         split_io_tracker(
             file_system, [this](InodeId inode) { return notifier.try_wait_for_write_calls(inode); },

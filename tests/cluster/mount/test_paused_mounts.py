@@ -1,4 +1,4 @@
-"""Calls that take the end of a file from its cached size, on a mount that does not run or is cut off."""
+"""Calls that take the end of a file from its cached size, on a mount that does not run."""
 
 import contextlib
 import os
@@ -7,8 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from harness import Cluster, run_command, wait_until
-from networked_cluster import NetworkedCluster, enter_namespace
+from harness import Cluster, wait_until
 from system_calls import (
     in_each_kernel_mode,
     open_descriptor,
@@ -19,7 +18,7 @@ from system_calls import (
 from test_cached_sizes import get_cached_size
 from test_mapping_races import requires_x86_64
 from test_mappings import repeat_for
-from test_mount_restart import crash_and_restart, kill_mount
+from test_mount_restart import crash_and_restart
 from test_mount_upgrade import upgrade_mount
 
 pytestmark = [requires_root, requires_x86_64]
@@ -127,43 +126,3 @@ def test_fionread_on_a_paused_mount_gives_the_size_of_an_unchanged_file(cluster,
             time.sleep(2.5)
             sizes = list(map(get_cached_size, descriptors))
     assert sizes == [5000, 4, 1]
-
-
-@pytest.mark.parametrize("is_restarted", [False, True])
-def test_a_read_on_a_cut_off_mount_sees_an_extension(prepare_cluster, monkeypatch, is_restarted):
-    monkeypatch.setattr(Cluster, "restarts_mounts", True)
-    cluster = prepare_cluster(cluster_type=NetworkedCluster)
-    cluster.create(servers=6)
-    writer = cluster.mount()
-    run_in_hub = enter_namespace(cluster.hub)
-    cluster.client_command = [*run_in_hub, "setpriv", "--regid=4321", "--clear-groups", cluster.client_command[-1]]
-    reader = cluster.mount()
-    for name in ("file", "unchanged"):
-        (writer / name).write_bytes(b"old")
-    with (
-        ThreadPoolExecutor() as pool,
-        open_descriptor(reader / "file", os.O_RDONLY | os.O_DIRECT) as direct,
-        open_descriptor(reader / "file", os.O_RDONLY) as cached,
-        open_descriptor(reader / "unchanged", os.O_RDONLY) as unchanged,
-    ):
-        assert send_from(cached, 0) == send_from(unchanged, 0) == b"old"
-        rules = "table inet cut { chain output { type filter hook output priority 0; meta skgid 4321 drop; }; }"
-        run_command(*run_in_hub, "nft", rules)
-        try:
-            with open(writer / "file", "ab") as file:
-                file.write(b" new")
-            if is_restarted:
-                kill_mount(reader)
-            calls = [
-                pool.submit(transfer_asynchronously, direct, False, bytearray(100), 3),
-                pool.submit(send_from, cached, 3),
-                pool.submit(os.lseek, direct, 0, os.SEEK_END),
-            ]
-            wait(calls, timeout=0.5)
-        finally:
-            run_command(*run_in_hub, "nft", "delete table inet cut")
-        assert [call.result() for call in calls] == [4, b" new", 7]
-        wait_until(lambda: (get_cached_size(cached), get_cached_size(unchanged)) == (7, 3))
-        with open(reader / "unchanged", "ab") as file:
-            file.write(b"!")
-        assert send_from(unchanged, 0) == b"old!"

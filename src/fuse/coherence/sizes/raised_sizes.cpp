@@ -11,9 +11,6 @@ namespace dcfs::fuse {
 namespace {
 
 constexpr Duration kPollInterval = 1ms;
-// After the expiry of a lease, a SEEK_END has kRaiseDelay to use its reply. The shard waits kMountStallTimeout.
-constexpr Duration kRaiseDelay = timeouts::kMountStallTimeout / 2;
-constexpr Duration kExpiryCheckInterval = timeouts::kMountStallTimeout / 4;
 // A file that is in use is corrected by its own requests.
 constexpr size_t kMaxCorrectionTaskCount = 4;
 
@@ -47,7 +44,6 @@ void raise_sizes_of_read_only_files(int device, const SupervisorMemory& records,
 void RaisedSizes::start() {
   is_started_ = true;
   tasks_.spawn(record_raises_periodically());
-  tasks_.spawn(raise_sizes_after_expiries());
 }
 
 std::shared_ptr<void> RaisedSizes::register_handle(InodeId inode, bool is_writable) {
@@ -77,7 +73,7 @@ bool RaisedSizes::try_record_raises() {
   for (const auto& [inode, counts] : files_) {
     if (counts.is_read_only()) record_raise(inode);
   }
-  if (correction_task_count_ == 0 && raised_inodes_.empty()) header_.corrected_raise_count = raise_count;
+  if (correction_task_count_ == 0) header_.corrected_raise_count = raise_count;
   return true;
 }
 
@@ -100,7 +96,7 @@ Task<> RaisedSizes::correct_sizes() {
     co_await yield_if_due();
     while (are_corrections_suspended_) co_await sleep_for(kPollInterval);
   }
-  if (--correction_task_count_ == 0 && raised_inodes_.empty()) header_.corrected_raise_count = recorded_raise_count_;
+  if (--correction_task_count_ == 0) header_.corrected_raise_count = recorded_raise_count_;
 }
 
 Task<Status> RaisedSizes::run_after_check(Task<Status> operation) {
@@ -116,62 +112,6 @@ Task<> RaisedSizes::record_raises_periodically() {
   while (true) {
     co_await sleep_for(timeouts::kMountStallTimeout);
     try_record_raises();
-  }
-}
-
-Task<> RaisedSizes::raise_sizes_after_expiries() {
-  while (true) {
-    co_await sleep_for(kExpiryCheckInterval);
-    for (auto entry = raised_inodes_.begin(); entry != raised_inodes_.end();) {
-      const InodeId inode = *entry++;
-      if (has_expired(inode)) continue;
-      raised_inodes_.erase(inode);
-      record_raise(inode);
-    }
-    if (std::vector<InodeId> inodes = list_files_to_raise(); !inodes.empty()) co_await raise_sizes(std::move(inodes));
-  }
-}
-
-bool RaisedSizes::has_expired(InodeId inode) const {
-  return get_time() - kRaiseDelay >= file_system_.get_lease_expiry_time(inode);
-}
-
-// It visits only the files of the shards whose sessions have expired.
-std::vector<InodeId> RaisedSizes::list_files_to_raise() const {
-  std::vector<InodeId> inodes;
-  for (auto entry = files_.begin(); entry != files_.end();) {
-    const auto shard_end = files_.lower_bound(make_sharded_id(get_owner_shard(entry->first) + 1, 0));
-    if (has_expired(entry->first)) {
-      for (const auto& [inode, counts] : std::ranges::subrange(entry, shard_end)) {
-        if (counts.is_read_only() && !raised_inodes_.contains(inode)) inodes.push_back(inode);
-      }
-    }
-    entry = shard_end;
-  }
-  return inodes;
-}
-
-Task<> RaisedSizes::raise_sizes(std::vector<InodeId> inodes) {
-  const RestartMemory& memory = channel_.get_restart_memory();
-  std::erase_if(inodes, [nodes = memory.list_requested_nodes()](InodeId inode) { return nodes.contains(inode); });
-  if (inodes.empty()) co_return;
-  // The last page has padding.
-  for (const InodeId inode : inodes) co_await file_system_.invalidate_pages(inode, 0, kMaxFileSize);
-  const auto is_attached = std::make_shared<bool>(false);
-  co_await notifier_.run_function(
-      [is_attached, mount_point = channel_.get_mount_point()] { *is_attached = mount_point.leads_to_mount(); });
-  if (!*is_attached || !try_record_raises()) co_return;
-  const std::set<uint64_t> requested_nodes = memory.list_requested_nodes();
-  // A successor then corrects the sizes.
-  if (++header_.raise_count == recorded_raise_count_ + 1) ++recorded_raise_count_;
-  for (const InodeId inode : inodes) {
-    if (!has_expired(inode) || !files_.contains(inode) || !files_.at(inode).is_read_only() ||
-        requested_nodes.contains(inode))
-      continue;
-    sizes_.record_unknown_size(inode);
-    raised_inodes_.insert(inode);
-    // It locks only a page that no request uses.
-    raise_cached_size(channel_.get_descriptor(), inode, get_raised_size(sizes_.get_size(inode).value_or(0)));
   }
 }
 

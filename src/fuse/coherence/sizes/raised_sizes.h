@@ -1,15 +1,14 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <set>
+#include <unordered_map>
 
 #include "fuse/coherence/pages/page_cache.h"
 #include "fuse/restart/restart_memory.h"
 
 // Asynchronous reads and splices report the end of a file at its cached size, without a request. So the supervisor of a
 // paused or dead mount raises that size to about kMaxFileSize, and the mount lowers it before it serves the file again.
-// A running mount does both for the files of a shard whose session has expired.
 //
 // An append or a seek would use that size as its offset. So this omits each file that has a writable handle or a
 // request in progress (journal/bugs/paused-mount-gives-false-end.md).
@@ -23,13 +22,8 @@ void raise_sizes_of_read_only_files(int device, const SupervisorMemory& records,
 // The mount's part.
 class RaisedSizes {
  public:
-  RaisedSizes(FileSystem& file_system, Channel& channel, KernelNotifier& notifier, PageCache& pages, CachedSizes& sizes)
-      : file_system_(file_system),
-        channel_(channel),
-        notifier_(notifier),
-        header_(channel.get_restart_memory().get_header()),
-        pages_(pages),
-        sizes_(sizes) {}
+  RaisedSizes(FileSystem& file_system, const RestartMemory& memory, PageCache& pages, CachedSizes& sizes)
+      : file_system_(file_system), header_(memory.get_header()), pages_(pages), sizes_(sizes) {}
 
   // Only for a mount that can lower each size.
   void start();
@@ -57,14 +51,8 @@ class RaisedSizes {
   Task<> correct_sizes();
   Task<Status> run_after_raises(Task<Status> operation);
   Task<> record_raises_periodically();
-  Task<> raise_sizes_after_expiries();
-  bool has_expired(InodeId inode) const;
-  std::vector<InodeId> list_files_to_raise() const;
-  Task<> raise_sizes(std::vector<InodeId> inodes);
 
   FileSystem& file_system_;
-  Channel& channel_;
-  KernelNotifier& notifier_;
   RestartMemory::Header& header_;
   PageCache& pages_;
   CachedSizes& sizes_;
@@ -73,8 +61,7 @@ class RaisedSizes {
   uint64_t recorded_raise_count_ = header_.corrected_raise_count;
   std::set<InodeId> uncorrected_inodes_;
   size_t correction_task_count_ = 0;
-  std::set<InodeId> raised_inodes_;  // By this process. Their correction waits for their session.
-  std::map<InodeId, HandleCounts> files_;
+  std::unordered_map<InodeId, HandleCounts> files_;
   TaskScope tasks_;
 };
 
