@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "dcfs/dcfs.hpp"
+#include "termination_handler.h"
 
 namespace dcfs::python {
 
@@ -22,6 +23,7 @@ class GilRelease {
   GilRelease(const GilRelease&) = delete;
   GilRelease& operator=(const GilRelease&) = delete;
   ~GilRelease() noexcept(false) {
+    block_if_terminating();
     UnwindBlocker blocker;
     PyEval_RestoreThread(thread_state_);
     blocker.is_unwinding = false;

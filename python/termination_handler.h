@@ -6,4 +6,8 @@ namespace dcfs::python {
 // The other threads run until then. A handler that the program installs later replaces this one. Requires the GIL.
 void install_termination_handler();
 
+// Never returns once that handler has received SIGTERM. Call it after each call of libdcfs, so that the program cannot
+// handle the ESHUTDOWN of the disconnection and exit normally with a partial result.
+void block_if_terminating();
+
 }  // namespace dcfs::python

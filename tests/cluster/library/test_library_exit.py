@@ -639,3 +639,33 @@ def test_sigterm_keeps_its_effect_in_a_worker_that_has_written(cluster, case):
     result = run_python(cluster, f"CASE = {case!r}" + TERMINATED_WORKER_PROGRAM)
     assert int(result.stdout) == (7 if case == "own_handler" else -signal.SIGTERM)
     assert [path.read_bytes() for path in cluster.mount().iterdir()] == [b"record"] * 2
+
+
+@pytest.mark.parametrize("next_step", ["call", "masked_call", "exit"])
+def test_a_terminated_worker_returns_from_no_call_and_does_not_exit_normally(cluster, next_step):
+    source = """
+import dcfs, multiprocessing, os, signal
+
+def run_worker():
+    client = dcfs.Client()
+    file = client.open_raw("/log", os.O_WRONLY | os.O_CREAT, 0o600)
+    file.write(b"record")
+    signal.raise_signal(signal.SIGTERM)
+    if NEXT_STEP == "exit":
+        return
+    if NEXT_STEP == "masked_call":
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    try:
+        client.stat("/")
+    finally:
+        os.write(1, b"returned ")
+
+for _ in range(10):
+    worker = multiprocessing.get_context("fork").Process(target=run_worker)
+    worker.start()
+    worker.join()
+    print(worker.exitcode, flush=True)
+"""
+    result = run_python(cluster, f"NEXT_STEP = {next_step!r}" + source)
+    assert result.stdout.splitlines() == [str(-signal.SIGTERM)] * 10
+    assert (cluster.mount() / "log").read_bytes() == b"record"
