@@ -3,7 +3,7 @@
 ## Problem
 
 On a machine whose healthy p99 was 2.3 ms, `dcfs bench full-server` rebuilt 0.20 GB/s with 6 of 10 cores idle. `BackgroundLimiter` yields for any delay above 0.5 ms.
-**The cause is confirmed, one fix failed, and the limiter is unchanged.**
+**The cause is confirmed, one fix failed, and the limiter is unchanged.** It is O40, and `BackgroundLimiterKnownIssueTest` is its expected failure.
 
 ## The attempt
 

@@ -43,6 +43,11 @@ A lost write to an unrelated file now ends a database's locks on all mounts, wit
 That release does not know whether a file without cached pages is mapped. After an upgrade from it, each file with an `O_RDWR` handle counts as mapped until it is closed, which can only end too many locks.
 The prototype took the cached writable pages instead, and so missed an index that another mount had recalled. `has_write_backs` needs no field, because an upgrade commits all writes.
 
+## Files that were never mapped (E172, open)
+
+A tester (a model) found that a lost write also ends the lock on an `O_RDWR` file that `sendfile` has read, and each such lock after an upgrade from release 0.5.3. That release kept them all. `flock(1)` and `O_WRONLY` locks are kept.
+`sendfile` loads a page under the write lease, and a mapping can then use that page without a request. Counting only page faults would miss such an index, and reopen L121. So no fix was built.
+
 ## A page that is loaded during a punch (part of L130)
 
 A punch pins a lease of the whole file, and a page fault cannot get another grant meanwhile. That lease now has a mapping order if a handle can dirty pages.
@@ -53,6 +58,7 @@ The rest of L130 stays: a dead client's lease looks the same with and without st
 
 A cached page is mapped without a request. So a page read now also checks the locks of each process that has opened the file with `O_RDWR`, and a new lock on a mapped file fails while a lost one is open.
 Unlike [the reverted fix](bugs/store-after-lost-lock.md), it discards nothing and reads nothing from `/proc`. It costs availability: an idle holder blocks its database on that mount until it closes, and the log names it.
+An LMDB writer that waits for the write mutex during the crash or pause hangs, as in release 0.5.3, and now blocks new writers until it is killed (2 of 2 directed cases, 1 of 13 random rounds).
 It compares the opener's process id with the lock's, so it misses a process that has inherited either descriptor. That stays as L7.
 
 ## One revocation for all files (E150)

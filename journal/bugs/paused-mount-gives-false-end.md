@@ -14,7 +14,21 @@
 - **A file that is open for writing.** A tester raised every size. An append then starts at 2^62 and failed with `EFBIG`. The mount could recognize that offset, but the kernel would store it as the file position, and compare it with `RLIMIT_FSIZE`.
   No smaller size makes every read send a request. `test_an_asynchronous_read_of_a_writable_file_on_a_paused_mount_sees_an_extension` is an expected failure.
 - **A file with a request in progress.** The kernel would discard the reply to a `GETATTR` that precedes the raise, and `SEEK_END` would return 2^62.
-- **A mount that is cut off** has the same limits. Since release 0.6.0 it raises the sizes itself, 100 to 150 ms after a session has expired and so before the shard's revocation at 200 ms. It lowers them once the session is valid (`test_a_read_on_a_cut_off_mount_sees_an_extension`).
-  That extends L76 to outages of a shard. Raising them before the expiry was rejected, because an ordinary failover would then do it.
+- **A mount that is cut off.** The one fix was reverted, as described below. `test_an_asynchronous_read_on_a_cut_off_mount_sees_an_extension` is an expected failure.
 - **A mount that is frozen with its supervisor.** A load or such a read runs no code of dcfs. A supervisor outside the mount's cgroup would cover a frozen container, but not a frozen machine or two `SIGSTOP`s.
   It was rejected: the supervisor and its successors would escape the limits and the `stop` of that cgroup, and a container cannot write outside its own.
+
+## Reverted: a cut-off mount raises the sizes itself
+
+Commit aecd4ca2 raised the sizes of a shard's idle read-only files 100 to 150 ms after its session had expired, and so before the revocation at 200 ms. It lowered them once the session was valid.
+A mount cannot tell that it is cut off from an outage of the shard, so every outage then exposed [L76](paused-mount-gives-huge-size.md). The fix assumed that a `SEEK_END` uses its reply within 100 ms, which nothing enforces.
+A tester (a model) stopped 4 of 6 servers for 4 s, beside calls on an unchanged read-only file of 10,000 bytes:
+
+| Call | Results of about 2^62 with the fix | Release 0.5.3 |
+| --- | --- | --- |
+| `lseek(SEEK_END)`, 18 callers at `SCHED_IDLE` on a busy core, 6 outages | 28 | 0 |
+| The same at `nice 19`, beside 8 busy processes, 10 outages | 147 | 0 |
+| `statx` with `AT_STATX_DONT_SYNC`, at any priority | During the outage and up to 1 s after it | 0 of 462 |
+
+That is a new wrong answer of an ordinary call under default settings, which is worse than the old end of file that asynchronous reads see. Raising the sizes before the expiry would extend it to ordinary failovers.
+`test_a_read_on_a_cut_off_mount_sees_an_extension` was removed with the fix.

@@ -11,8 +11,10 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from harness import KIB, MIB, kill_processes, make_data, run_command, wait_until
 from known_issue import expect_known_failure, mark_known_issue
+from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     open_descriptor,
+    requires_root,
     transfer_asynchronously,
 )
 from test_limits import create_slow_cluster, run_writers
@@ -71,6 +73,34 @@ def test_an_asynchronous_read_of_a_writable_file_on_a_paused_mount_sees_an_exten
 
         with expect_known_failure():
             assert call_after_write_during_pause(cluster, second, first / "file", b"old new", read_extension) == 4
+
+
+@requires_root
+@requires_x86_64
+@mark_known_issue("an asynchronous read on a cut-off mount returns a false end of a read-only file")
+def test_an_asynchronous_read_on_a_cut_off_mount_sees_an_extension(prepare_cluster):
+    cluster = prepare_cluster(cluster_type=NetworkedCluster)
+    cluster.create(servers=6)
+    writer = cluster.mount()
+    run_in_hub = enter_namespace(cluster.hub)
+    cluster.client_command = [*run_in_hub, "setpriv", "--regid=4321", "--clear-groups", cluster.client_command[-1]]
+    reader = cluster.mount()
+    (writer / "file").write_bytes(b"old")
+    with ThreadPoolExecutor() as pool, open_descriptor(reader / "file", os.O_RDONLY | os.O_DIRECT) as descriptor:
+        assert transfer_asynchronously(descriptor, False, bytearray(100), 0) == 3
+        rules = "table inet cut { chain output { type filter hook output priority 0; meta skgid 4321 drop; }; }"
+        run_command(*run_in_hub, "nft", rules)
+        try:
+            with open(writer / "file", "ab") as file:
+                file.write(b" new")
+            call = pool.submit(transfer_asynchronously, descriptor, False, bytearray(100), 3)
+            wait([call], timeout=2)
+        finally:
+            run_command(*run_in_hub, "nft", "delete table inet cut")
+        byte_count = call.result()
+    assert byte_count in (0, 4)
+    with expect_known_failure():
+        assert byte_count == 4
 
 
 @mark_known_issue("after a power cut, one paused server delays the first call by up to 20 s", is_race=True)

@@ -1,5 +1,6 @@
 #include "runtime/async/background_limiter.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -65,6 +66,35 @@ TEST(BackgroundLimiter, DelaysMatterOnlyBesideFastReads) {
   EXPECT_NEAR(measure_share_of_late_thread(10us), 0.08, 0.05);
   EXPECT_GT(measure_share_of_late_thread(3ms), 0.5);
   EXPECT_GT(measure_share_of_late_thread(15ms), 0.95);
+}
+
+// Returns the share of the unpaused time that an endless rebuild gets beside client reads, on a thread that has its own
+// core and is paused for `pause_duration` of every 40 ms, whether it runs or sleeps.
+double measure_share_of_paused_thread(Duration pause_duration) {
+  constexpr Duration kStep = 100us;
+  constexpr Duration kPauseInterval = 40ms;
+  constexpr Duration kTotal = 60s;
+  BackgroundLimiter limiter;
+  Duration running_time{};
+  for (TimePoint now; now.time_since_epoch() < kTotal; now += kStep) {
+    if (now.time_since_epoch() % kPauseInterval == Duration::zero())
+      limiter.record_delay(pause_duration, now += pause_duration);
+    limiter.record_read_stage(50us);
+    limiter.record_read_stage(10us);
+    limiter.record_resumption(TrafficClass::kClientRead, 1us, now);
+    if (limiter.get_resume_time() > now) continue;
+    limiter.record_resumption(TrafficClass::kGentleRebuild, kStep, now + kStep);
+    running_time += kStep;
+  }
+  return to_seconds(running_time) / to_seconds(kTotal - kTotal / kPauseInterval * pause_duration);
+}
+
+TEST(BackgroundLimiterKnownIssueTest, PausesOfTheProcessDoNotLimitARebuild) {
+  EXPECT_GT(measure_share_of_paused_thread(0ms), 0.9);
+  // Expected to fail (O40): the limiter attributes each delay to the rebuild.
+  const double paused_share = measure_share_of_paused_thread(2ms);
+  RecordProperty("paused_share", std::to_string(paused_share));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(paused_share, 0.9), "paused_share");
 }
 
 }  // namespace
