@@ -41,3 +41,5 @@ Their author (a model) wrote this list, so that somebody else can check each row
 | U10 | `ARestoreOnDrivesThatMissedTheRevocationDoesNotReviveTheSharedClient` | None |
 
 L111's expected failure has only moved to the fixture `LaggingSurvivorTest`.
+
+After a review, the test of a partial checkpoint accepts a refusal only if the mount's log names a lost lock, and `test_a_synced_commit_outlasts_an_unsynced_one_on_the_same_mount` checks each committed row.

@@ -223,7 +223,9 @@ def test_the_index_does_not_outlast_the_lost_writes_of_a_partial_checkpoint(clus
         # A connection that has lost its lock blocks the new ones on its mount.
         expected_output = ["[(1,)]\n", ""] if mount == paused_mount else ["[(1,)]\n"]
         options = {"cwd": mount, "input": "SELECT * FROM first", "check": False}
-        assert run_command(sys.executable, "-c", STATEMENT_SCRIPT, **options).stdout in expected_output
+        output = run_command(sys.executable, "-c", STATEMENT_SCRIPT, **options).stdout
+        assert output in expected_output
+        assert output or "has lost a lock" in read_mount_log(paused_mount)
         with connect_to_database(other_mount) as new_connection:
             assert new_connection("SELECT * FROM first") == "[(1,)]"
     with connect_to_database(mount) as new_connection:
