@@ -31,4 +31,4 @@ A tester (a model) stopped 4 of 6 servers for 4 s, beside calls on an unchanged 
 | `statx` with `AT_STATX_DONT_SYNC`, at any priority | During the outage and up to 1 s after it | 0 of 462 |
 
 That is a new wrong answer of an ordinary call under default settings, which is worse than the old end of file that asynchronous reads see. Raising the sizes before the expiry would extend it to ordinary failovers.
-`test_a_read_on_a_cut_off_mount_sees_an_extension` was removed with the fix.
+After the revert, the first row gave 0 in 6 outages. `test_a_read_on_a_cut_off_mount_sees_an_extension` was removed with the fix.
