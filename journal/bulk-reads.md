@@ -87,3 +87,20 @@ So the goal that such a loader is no slower is met only once the links are measu
 
 A stripe still waits for a slow member until it has taken four times as long as its peers, and no rewrite starts while the peers took over 1.5 s.
 By the code, that can explain a checkpoint that trickles for 40 s after peers that took 10 s. The choice of groups only makes it rarer.
+
+## Steering must not follow ordinary differences
+
+Writers first counted every latency above 50 ms as load. While the pacers of a new cluster were still raising their rates, that filled small drives unevenly.
+`FullClusterTest` with 16 servers then needed rebalancing, and one write waited 19.5 s for it. The rebuild of a few pieces for each drive was less even too. One simulated seed each:
+
+| A member's latency counts above | The full cluster | `IsNearTheLimitWithFewPiecesPerDrive` | A server at half speed gets under 70% of its share |
+| --- | --- | --- | --- |
+| 50 ms | Waits | 1.19 | Yes |
+| 250 ms | Passes | 1.33 | Yes |
+| 50 ms plus twice its group's median | Waits | 1.21 | Yes |
+| 125 ms plus that | Passes | 1.22 | Yes |
+| **250 ms plus that** | Passes | 1.15 | Yes |
+| 500 ms plus that | Passes | 1.18 | Yes |
+| No steering | Passes | 1.18 | No: 90% |
+
+The figures of `storm-cases` above were measured with the first rule. Nothing yet bounds the imbalance that a lastingly slow server causes: only rebalancing corrects it.

@@ -104,3 +104,16 @@ It had 16 links of 4 MiB/s, and ran once for each version, on the same four core
 - An idle server learns its rate only from traffic. One synchronous reader of 512 KiB on idle links of 25 GB/s needs 23 ms for each of its first ten paced reads, and 3 ms for reads 30 to 100, against 0.11 ms unpaced.
 - If one connection's credit limits it, no queue forms, and the rate can stay 30% above the link's.
 - At 25 GB/s every idle connection may keep 4 MiB of credit, however many there are.
+
+## The margin below the capacity
+
+With readers at half of a link, a margin of 7% costs a rebuild 14% of what they leave. `MeetsItsGoalsOnAHalfLoadedNetwork` missed its bound of 1.25, and no window or choice of tasks changed that. Seeds 1 to 3:
+
+| Target utilization | Rebuild over its limit | Reader p99 in the rebuild, ms |
+| --- | --- | --- |
+| 0.93 | 1.25, 1.22, 1.23 | 18.9, 17.5, 21.5 |
+| 0.94 | 1.24, 1.20, 1.24 | 18.9, 17.8, 17.8 |
+| **0.95** | 1.24, 1.21, 1.21 | 18.8, 17.4, 17.7 |
+| 0.96 | 1.19, 1.20, 1.17 | 17.3, 17.1, 19.2 |
+
+At 0.96 the rate would be 99% of a measured throughput, which drains a queue too slowly (not measured). The figures above this section are for 0.93.
