@@ -59,8 +59,8 @@ inline constexpr uint64_t kMaxShrinkingFragmentCount = 32;
 inline constexpr double kUncertainFragmentCount = 1.5;
 // A link that is overloaded more than twice queues at least this. A few small frames that jitter has delayed do not.
 inline constexpr double kMinOverloadBytes = 64 * kKiB;
-// The rate over the highest capacity that a measurement allows. After a full one, it is 98% of the throughput.
-inline constexpr double kTargetUtilization = 0.95;
+// The rate over the highest capacity that a measurement allows. After a full one, it is 96% of the throughput.
+inline constexpr double kTargetUtilization = 0.93;
 
 // Increases
 
