@@ -194,3 +194,14 @@ Only 2030075 failed, because [data that was stored again had no credit](bugs/sto
 | 9000730 | Calls of over 6 s | A power cut, with one server absent and one with a delay of 207 ms. The calls ended when the absent one returned, which fits E11. |
 
 On earlier commits of this release, 2 of 450 seeds gave E59. The four recovery simulations passed 200 new seeds each, from 700000.
+
+## Before release 0.6.0
+
+These ran on development branches of clones, so their seeds can give other runs on later code.
+
+| Seed | Failure | What is known |
+| --- | --- | --- |
+| 620004, with `--clones` | A call of 26.8 s, against 25.5 s | [A failover at the end of a recall](clones.md#fault-seeds) (E204) |
+| 770087, with `--fault-seconds 60 --faults "isolation from the drives" isolation "leader stall"` and no clones | An `unlink` got `EIO` after 1.6 s, when its shard had not answered for 12.5 s | Not diagnosed (E205). Seed 1012917 had the same symptom. |
+| 820029, with `--clones --finalize-upgrade` | A clone failed after 10 s, under overload and an isolation | Its check of the feature level gave the manager only 10 s. It now waits until `io_timeout`, like other calls. The seed was not replayed. |
+| 5010, with `--clones`, in `RandomFaults.KeepEveryPromiseWithClones` | 22 violations. The three that were printed are writes with `ENOSPC`, 7 s after the fill had ended. | Not diagnosed (E207). Three clients crashed during the fill, and two servers had corrupt Raft stores, which would fit E59. |

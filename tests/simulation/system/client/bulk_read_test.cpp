@@ -1,4 +1,6 @@
 // Large cached reads are paced, and bulk transfers go around slow servers without adding load.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "simulation/system/support/fault_fixture.h"
@@ -79,27 +81,49 @@ TEST_F(BulkReadTest, LargeCachedReadsArePacedAtAnyOffset) {
   EXPECT_EQ(count_paced_bytes(0, {.is_direct = true}, kMiB, kMiB), 0);
 }
 
-TEST_F(BulkReadTest, OnMeasuredIdleLinksLargeSamplesTakeNoLongerThanWithPriority) {
-  constexpr uint64_t kSampleCount = 64;
-  start_cluster(12, 1, kSampleCount * kMiB);
-  cluster_->get_simulator().set_network_delay(40us, 60us);
-  for (const uint64_t bandwidth : {100 * kMiB, 1200 * kMiB}) {
+class LargeSampleTest : public BulkReadTest {
+ protected:
+  static constexpr uint64_t kSampleCount = 64;
+
+  // Returns the time of cached reads of 1 MiB on idle links, over that of reads with priority. The first
+  // `warm_up_count` reads of each kind open the connections and measure the links, and do not count.
+  double measure_time_ratio(uint64_t bandwidth, uint64_t warm_up_count) {
     set_server_limits({.link = {bandwidth, kMiB}, .drive_speed = {.bandwidth = 3000 * kMiB}});
-    // The first half of the reads opens the connections and measures the links.
     const auto time_samples = [&](OpenFlags flags) {
       TestClient& client = add_client();
       const FileHandle handle = open_file(client, 0, flags);
       Duration total_time{};
-      for (uint64_t index = 1; index < kSampleCount; ++index) {
+      for (uint64_t index = 1; index < warm_up_count + kSampleCount / 2; ++index) {
         const Duration latency = time_read(client, handle, index * 7 % kSampleCount * kMiB, kMiB);
-        if (index >= kSampleCount / 2) total_time += latency;
+        if (index >= warm_up_count) total_time += latency;
         cluster_->run_for(5ms);
       }
       return to_seconds(total_time);
     };
     const double priority_seconds = time_samples({.is_direct = true});
-    EXPECT_LT(time_samples(kReadOnly), 1.1 * priority_seconds) << bandwidth;
+    return time_samples(kReadOnly) / priority_seconds;
   }
+
+  void SetUp() override {
+    start_cluster(12, 1, kSampleCount * kMiB);
+    cluster_->get_simulator().set_network_delay(40us, 60us);
+  }
+};
+
+// A client caches what it has read, so the reads that measure the servers' links are those of earlier clients.
+TEST_F(LargeSampleTest, OnMeasuredIdleLinksTheyTakeNoLongerThanWithPriority) {
+  for (const uint64_t bandwidth : {100 * kMiB, 1200 * kMiB}) {
+    measure_time_ratio(bandwidth, kSampleCount / 2);
+    EXPECT_LT(measure_time_ratio(bandwidth, kSampleCount / 2), 1.1) << bandwidth;
+  }
+}
+
+using LargeSampleKnownIssueTest = LargeSampleTest;
+
+TEST_F(LargeSampleKnownIssueTest, OnUnmeasuredIdleLinksTheyTakeNoLongerThanWithPriority) {
+  const double ratio = measure_time_ratio(100 * kMiB, /*warm_up_count=*/1);
+  fmt::print("time ratio {:.2f}\n", ratio);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(ratio, 1.1), "ratio");
 }
 
 TEST_F(BulkReadTest, ARestoreByNewProcessesOnSaturatedLinksReceivesLittleMoreThanItsBytes) {

@@ -410,6 +410,21 @@ TEST_F(LateSessionTest, AFailoverDoesNotRestartTheWaitForARecallWithoutProgress)
   EXPECT_LT(get_simulated_time() - start_time, 25s);
 }
 
+// Expected to fail (E204). The next leader gives the holder time to report progress, and then a whole session term.
+TEST_F(LateSessionTest, AFailoverAtTheEndOfARecallWithoutProgressDelaysAReadByUnder25Seconds) {
+  ASSERT_TRUE(second.wait(start_acquire(second)).is_ok());
+  second.answers_recalls = false;
+  const TimePoint start_time = get_simulated_time();
+  const auto read = start_get_extents(first, {0, kMiB});
+  get_simulator().run_for(21800ms);
+  ASSERT_FALSE(read.is_ready());
+  crash_leader();
+  EXPECT_TRUE(first.wait(read).is_ok());
+  const Duration latency = get_simulated_time() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(latency, 25s), "latency");
+  EXPECT_LT(latency, 29s);
+}
+
 TEST_F(LateSessionTest, ACommitAfterAFailoverRestartsTheWaitForARecall) {
   ASSERT_TRUE(second.wait(start_acquire(second)).is_ok());
   second.answers_recalls = false;
